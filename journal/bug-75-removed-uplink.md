@@ -9,3 +9,8 @@
 **Fix.** Commit 5ccd30b had fixed the first. A path in use whose uplink changes name and carrier now counts as removed for 3 s, so its flows fail over. No flow can take it in that time.
 
 **Test.** `TestFlowLeavesAnUplinkWhoseIndexIsReused`. It failed without the fix. The first fault has only its script. Both scripts now pass.
+
+## Open, no time: until the move commits
+
+In one of five later runs, the script saw the flow on the new uplink for under 0.2 s. The index names that uplink from the edit until the failover commits.
+Whether packets left by it was not measured. The same test has the expected failure.

@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -66,6 +67,11 @@ func TestFlowLeavesAnUplinkWhoseIndexIsReused(t *testing.T) {
 	failUplinks(f.source)
 	f.RunFor(3 * time.Second)
 	f.applyEdit("update site site-6 !uplinks.isp uplinks.radio.carrier=lte uplinks.radio.capacity=100Mbit uplinks.radio.endpoint=127.2.0.6:7470")
+	var violation error
+	if f.decisions[id].Path.Local == isp {
+		violation = errors.New("the flow is on the cellular uplink until its move commits")
+	}
+	knownbug.ExpectFailure(t, 75, violation)
 	f.RunFor(time.Second)
 	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
 }

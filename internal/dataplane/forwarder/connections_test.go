@@ -379,3 +379,23 @@ func TestGatewayThatLostItsRecordAsksBeforeALaterDenialEndsItsConnection(t *test
 	m.waitUntil("the answer", func() bool { e := m.server.cache.findEntry(serverTuple.Reverse()); return e == nil || !e.isDenied })
 	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagACK))
 }
+
+func TestGatewayThatLostItsRecordDeliversToAHostThatOnlyListens(t *testing.T) {
+	m := newTestMesh(t)
+	m.server.openConnection(m.client, serverTuple.Reverse())
+	m.advanceTime(2 * idleTimeout)
+	m.server.connections.deleteKey(flow.NewTupleKey(serverTuple.Reverse()))
+	m.denyClient(m.client, m.server)
+	m.advanceTime(sweepInterval)
+	for range 3 {
+		previous := m.server.ReadStatistics().Drops
+		m.client.injectPackets(newPacket(serverTuple, ippacket.FlagACK))
+		m.waitUntil("a verdict", func() bool { return len(m.server.device.written) > 0 || m.server.ReadStatistics().Drops != previous })
+		m.advanceTime(sweepInterval)
+	}
+	var violation error
+	if len(m.server.device.written) == 0 {
+		violation = errors.New("the segments of an allowed connection were dropped")
+	}
+	knownbug.ExpectFailure(t, 523, violation)
+}
