@@ -20,7 +20,7 @@ const (
 
 // legacyTableNames lists, by hook, the tables in which iptables-legacy commonly drops packets.
 var legacyTableNames = map[nftables.ChainHook][]string{
-	*nftables.ChainHookForward: {"filter"}, *nftables.ChainHookPrerouting: {"raw", "mangle"}, *nftables.ChainHookPostrouting: {"mangle"},
+	*nftables.ChainHookForward: {"filter", "mangle"}, *nftables.ChainHookPrerouting: {"raw", "mangle"}, *nftables.ChainHookPostrouting: {"mangle"},
 }
 
 // classifyLegacyFirewall leaves empty tables in a kernel that had none, so it is only for drops that no chain of nftables explains.

@@ -181,3 +181,24 @@ func FuzzParseLegacyRules(f *testing.F) {
 		legacyWalk{rules, inputSide, "mesh0", true, make(map[int]outcomeSet)}.evaluateChain(0)
 	})
 }
+
+func TestLegacyDropInTheForwardChainOfMangleIsClassified(t *testing.T) {
+	netnstest.EnterNamespace(t)
+	for index, program := range []string{"iptables-legacy-restore", "ip6tables-legacy-restore"} {
+		runProgram(t, program, "*mangle\n-A FORWARD -j DROP\nCOMMIT\n", "--wait")
+		if kind := classifyLegacyFirewall(&families[index], filterPoints[0], "mesh0"); kind != firewallDropsEverything {
+			t.Errorf("%s: kind %d, expected %d", program, kind, firewallDropsEverything)
+		}
+	}
+}
+
+func TestLegacyDropOfTheOnlyLANInterfaceIsClassified(t *testing.T) {
+	netnstest.EnterNamespace(t)
+	netnstest.RunCommands(t, "link add lan up type bridge")
+	runProgram(t, "iptables-legacy-restore", "*filter\n-A FORWARD -i lan -j DROP\nCOMMIT\n", "--wait")
+	var violation error
+	if classifyLegacyFirewall(&families[0], filterPoints[0], "mesh0") != firewallDropsEverything {
+		violation = errors.New("a firewall that drops every packet of the only LAN counts as selective")
+	}
+	knownbug.ExpectFailure(t, 525, violation)
+}
