@@ -1,11 +1,14 @@
-# Bug 515: after a second restart, a replaced flow returns instead of its replacement (open, no time)
+# Bug 515: after a second restart, a replaced flow returned instead of its replacement
 
 **Found by** a tester of the fixes (a model).
 
 **How it showed.** An isolated owner restarted, and a client opened a tuple anew. After another restart, the tuple's old ID returned, and the client's current one was lost.
+The same happened without isolation if the replacement was at another site of its service, and the old site answered first.
 
-**Cause.** The site returns the old flow before the owner restores its own record of the new one, and the first restoration of a tuple wins.
+**Cause.** The first restoration of a tuple wins. The log recorded that a tuple had been replaced only once the replacement was closed.
 
-**Not tried.** Refusing a returned flow whose tuple has a later record in the log.
+**Fix.** A client's placement that may replace a flow of an earlier boot adds an entry to the write that it waits for anyway. The next process refuses the tuple's older flows, and gives the replacement a dwell time if one returns.
+The entry is deleted if the open is not placed after all. **Cost:** 18 bytes in the log for such a placement, for up to 10 minutes after a start.
 
-**Test.** `TestReplacementOutlastsASecondRestartOfAnIsolatedOwner` is the expected failure.
+**Test.** `TestReplacementOutlastsASecondRestartOfAnIsolatedOwner` and `TestReplacementAtAnotherSiteOutlastsASecondRestart` fail without the fix.
+`TestOpenThatWasLoggedButNotPlacedReplacesNoFlow` fails without the deletion.

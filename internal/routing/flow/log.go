@@ -104,6 +104,8 @@ func (t *Table) loadLog(now mesh.Time, copies []LogCopy) {
 	for _, key := range entries.listKeys() {
 		if t.loadLogEntry(key, entries[key]) {
 			t.log.putEntry(now, key.kind, key.id, entries[key])
+		} else if key.kind == logReplacement && len(entries[key]) == 8 {
+			t.loadReplacement(now, key.id, binary.BigEndian.Uint64(entries[key]))
 		}
 	}
 	t.summary.previous.sortTupleHashes()
@@ -230,6 +232,7 @@ func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision
 		t.log.putEntry(now, logServiceTuple, flow.id, binary.BigEndian.AppendUint32(nil, flow.tuple.key.computeHash()))
 	}
 	t.logForeignTuple(now, flow, decision.Path.Site)
+	t.logReplacement(now, flow, decision.Path.Site)
 	t.log.putSite(now, decision.Path.Site)
 	wait := t.startLogWait(now)
 	if logged != nil {
@@ -270,6 +273,7 @@ func (t *Table) deleteLogEntries(now mesh.Time, flow *Flow) {
 		t.log.deleteEntry(now, logForeignTuple, flow.id)
 	}
 	t.deleteUnboundRecord(now, flow)
+	t.deleteReplacement(now, flow)
 }
 
 // adoptLogEntries makes a flow that is being restored responsible for the entries that a previous process made for it.
@@ -294,6 +298,9 @@ func (t *Table) deleteRestartEntries(now mesh.Time) {
 	}
 	for digest := range t.restart.closedTuples {
 		t.log.deleteEntry(now, logClosedTuple, ID(digest))
+	}
+	for id := range t.restart.replacementIDs {
+		t.log.deleteEntry(now, logReplacement, id)
 	}
 }
 

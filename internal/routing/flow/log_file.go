@@ -25,10 +25,11 @@ const (
 	logUnbound                     // a flow whose first binding is unacknowledged; an unboundRecord
 	logServiceTuple                // a flow whose tuple hash the summary's file lacks; that hash
 	logClose                       // a flow that a site may hold after its close; no value
-	logClosedTuple                 // a tuple's digest; the nonce of the boot that closed it
+	logClosedTuple                 // a tuple's digest; the nonce of the boot that closed or replaced it
 	logForeignTuple                // a flow whose site does not own its address; its tuple
 	logSite                        // a remote site of owned flows; no value
 	logServiceName                 // a deleted service; its name
+	logReplacement                 // a flow that may have replaced one of an earlier boot; its tuple's digest
 	logDeletionFlag logKind = 1 << 7
 )
 

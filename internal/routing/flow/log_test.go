@@ -444,19 +444,79 @@ func TestClosedTupleIsNotRecordedUnlessAnEarlierFlowMayReturn(t *testing.T) {
 }
 
 func TestReplacementOutlastsASecondRestartOfAnIsolatedOwner(t *testing.T) {
-	network, site, owner := newLoggingNetwork(t)
-	owner.openSettledFlow(site)
-	network.partition()
-	owner.restart(true)
-	id := owner.openSettledFlow(site)
-	network.runFor(5 * time.Second)
-	expectEqual(t, "state of the replacement", owner.Find(id).state, statePlaced)
-	owner.restart(true)
-	network.heal()
-	network.runFor(RestoreWindow)
-	var violation error
-	if owner.Find(id) == nil {
-		violation = fmt.Errorf("the flows are %+v, expected the replacement %d", owner.listFlows(), id)
-	}
-	knownbug.ExpectFailure(t, 515, violation)
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		for _, isFirstFlowBound := range []bool{true, false} {
+			network, site, owner := newLoggingNetwork(t)
+			request := owner.newTupleRequest(site, 1)
+			if owner.placeFlow(request); isFirstFlowBound {
+				network.runFor(time.Second)
+			}
+			network.partition()
+			var id ID
+			for range 2 {
+				owner.restart(true)
+				id = owner.openFlow(request).ID
+				network.runFor(5 * time.Second)
+				expectEqual(t, "state of the replacement", owner.Find(id).state, statePlaced)
+			}
+			restartOwner(owner)
+			network.heal()
+			network.runFor(RestoreWindow)
+			expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).ID, id)
+			expectEqual(t, "the replacement is within a dwell time", owner.Find(id).DwellEnd() > network.now, true)
+			network.checkSymmetry()
+		}
+	})
+}
+
+func TestReplacementAtAnotherSiteOutlastsASecondRestart(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		for _, isReplacementFirst := range []bool{false, true} {
+			network, site, owner := newLoggingNetwork(t)
+			request, otherSite := owner.newServiceRequest(1), network.getSite(2)
+			owner.placeFlow(request)
+			network.runFor(time.Second)
+			site.isPaused = true
+			owner.restart(true)
+			request.FormerSite = otherSite.id
+			id := owner.openFlow(request).ID
+			network.runFor(5 * time.Second)
+			expectEqual(t, "bindings at the other site", otherSite.InboundCount(), 1)
+			restartOwner(owner)
+			site.isPaused, otherSite.isPaused = isReplacementFirst, !isReplacementFirst
+			network.runFor(time.Second)
+			site.isPaused, otherSite.isPaused = false, false
+			network.runFor(RestoreWindow)
+			expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).ID, id)
+			expectEqual(t, "the replacement is within a dwell time", owner.Find(id).DwellEnd() > network.now, true)
+			network.checkSymmetry()
+		}
+	})
+}
+
+func TestOpenThatWasLoggedButNotPlacedReplacesNoFlow(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		network, site, owner := newLoggingNetwork(t)
+		id := owner.openSettledFlow(site)
+		request := Request{Destination: mesh.Destination{Site: site.id}, Policy: owner.config.Policies.Default()}
+		request.Tuple = owner.Find(id).Info().Tuple.FiveTuple()
+		network.partition()
+		owner.restart(true)
+		pending := owner.Find(owner.openFlow(request).ID)
+		network.runFor(restoreTimeout - tickInterval)
+		network.now = network.now.Add(tickInterval)
+		owner.RetryPending(network.now)
+		owner.placementReason = mesh.ReasonPending
+		network.runFor(time.Second)
+		expectEqual(t, "the open is logged and pending", pending.hasFlag(flagLogHasRecord) && pending.state == statePending, true)
+		network.heal()
+		for deadline := network.now.Add(time.Second); owner.Find(id) == nil && network.now < deadline; {
+			network.runFor(tickInterval)
+		}
+		expectEqual(t, "ID that the open returned", owner.getOnlyEvent(EventDecided).ID, id)
+		owner.placementReason = mesh.ReasonWithinSLA
+		restartOwner(owner)
+		network.runFor(RestoreWindow)
+		expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).ID, id)
+	})
 }

@@ -182,9 +182,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	if t.restart.closingIDs[id] {
 		tuple, unverifiedTuple = TupleKey{}, TupleKey{}
 	}
-	if t.wasReplacedAndClosed(id, cmp.Or(tuple, unverifiedTuple)) {
-		t.disclaimID(now, id)
-	}
+	t.disclaimReplacedFlow(now, id, cmp.Or(tuple, unverifiedTuple))
 	if !t.claimRestoredID(now, id) || t.IsDisclaimed(id) || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) ||
 		!t.hasGroupCapacity(peer, record, &decision) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
@@ -192,7 +190,8 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		return
 	}
 	t.startDenialScan(now)
-	record.Dwell.IsUnconfirmed = record.Dwell.IsUnconfirmed || !t.journal.covers(id) // A lost journal may have held a move.
+	// A lost journal may have held a move.
+	record.Dwell.IsUnconfirmed = record.Dwell.IsUnconfirmed || !t.journal.covers(id) || t.restart.replacedTuples[tuple]
 	dwellEnd, urgency := decodeDwellEnd(now, record.Dwell), mesh.Routine
 	if bound := decodeDecision(now, peer, &record.Decision); getPathPair(&bound.Decision) != getPathPair(&decision.Decision) {
 		dwellEnd, urgency = mesh.Never, mesh.Urgent
@@ -216,8 +215,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		t.restorePendingFlow(now, reopened, record, decision, dwellEnd)
 		return
 	default: // Its placement may have been a change of paths.
-		reopened.setDwellEnd(max(reopened.dwellEnd, now.Add(dwellTime)))
-		t.enqueueRate(now, t.getRecordPeer(now, reopened), reopened)
+		t.restartDwellTime(now, reopened)
 		t.enqueueCloseOfID(now, peer, id)
 		t.deletePreviousRecord(now, id)
 		return

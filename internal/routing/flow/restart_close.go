@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -77,36 +76,4 @@ func (t *Table) disclaimClosedFlows(now mesh.Time) {
 		t.disclaimID(now, id)
 	}
 	t.summary.previous.closedIDs = nil
-}
-
-// recordClosedTuple notes the end of a client's placed flow, which may have replaced one that a site has yet to return.
-func (t *Table) recordClosedTuple(now mesh.Time, flow *Flow) {
-	closedTuples, previous := t.restart.closedTuples, &t.summary.previous
-	if closedTuples == nil || len(closedTuples) >= t.maxFlows || flow.tuple == nil || !flow.hasClientLease {
-		return
-	}
-	hasAllTuples := previous.bootNonces != nil || t.log.wasComplete
-	mayBeAtOtherSite := flow.service != 0 && (previous.hasTuple(flow.tuple.key) || !hasAllTuples && t.mayReturnServiceFlows(now, flow.service))
-	if mayBeAtOtherSite || t.mayHoldFlows(now, flow.path.Site) {
-		digest := flow.tuple.key.computeDigest()
-		closedTuples[digest] = t.bootNonce
-		t.log.putEntry(now, logClosedTuple, ID(digest), binary.BigEndian.AppendUint32(nil, t.bootNonce))
-	}
-}
-
-// mayReturnServiceFlows reports whether flows that a previous process had to the service with id may still be restored.
-func (t *Table) mayReturnServiceFlows(now mesh.Time, id mesh.ServiceID) bool {
-	service := t.resolveService(id)
-	return service == nil || t.IsRestoring(now) || slices.ContainsFunc(service.Sites, func(site mesh.SiteID) bool {
-		return site != t.site && !t.isPlanned(site) && t.mayHoldFlows(now, site)
-	})
-}
-
-// wasReplacedAndClosed reports whether a later process than the one that opened the flow with id has closed a flow with its tuple.
-func (t *Table) wasReplacedAndClosed(id ID, tuple TupleKey) bool {
-	if len(t.restart.closedTuples) == 0 {
-		return false
-	}
-	bootNonce, isClosed := t.restart.closedTuples[tuple.computeDigest()]
-	return isClosed && t.journal.isEarlierBoot(id, bootNonce)
 }

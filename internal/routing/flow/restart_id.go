@@ -20,10 +20,12 @@ const (
 type restartState struct {
 	catchUpTime mesh.Time // when the table was last catching up
 	// disclaimedIDs were closed, or reported to a client as not found, so their flows must not return.
-	disclaimedIDs map[ID]struct{}
-	closingIDs    map[ID]bool       // see PrepareClose
-	closedTuples  map[uint64]uint32 // the boot nonce by TupleKey.computeDigest; see recordClosedTuple
-	foreignTuples map[ID]TupleKey   // see logForeignTuple
+	disclaimedIDs  map[ID]struct{}
+	closingIDs     map[ID]bool       // see PrepareClose
+	closedTuples   map[uint64]uint32 // the boot nonce by TupleKey.computeDigest; see putClosedTuple
+	replacedTuples map[TupleKey]bool // see disclaimReplacedFlow
+	replacementIDs map[ID]bool       // see logReplacement
+	foreignTuples  map[ID]TupleKey   // see logForeignTuple
 	// unboundRecords holds those of the summary and the log, until their flows are bound or cannot return.
 	unboundRecords map[ID]*unboundRecord
 	// unboundQueues holds those that await their site's own restore records.
@@ -35,6 +37,7 @@ func newRestartState() restartState {
 	return restartState{
 		disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool), closedTuples: make(map[uint64]uint32),
 		foreignTuples: make(map[ID]TupleKey), unboundRecords: make(map[ID]*unboundRecord), unboundQueues: make(map[mesh.SiteID][]*unboundRecord),
+		replacedTuples: make(map[TupleKey]bool), replacementIDs: make(map[ID]bool),
 	}
 }
 
