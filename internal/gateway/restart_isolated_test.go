@@ -5,28 +5,40 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestOpenAtARestartedIsolatedOwnerEndsInTime(t *testing.T) {
-	t.Parallel()
 	const maxOpenDuration = 4350 * time.Millisecond
-	f := newFixture(t)
-	request := flow.Request{Destination: toService, Policy: f.source.Config().Policies.Default(), Tuple: newSourceTuple("172.16.0.2:80")}
-	f.openLeasedTuple(f.source, request.Tuple, "default", flow.Lease{})
-	f.RunFor(time.Second)
-	failUplinks(f.source, mpls, isp, lte)
-	f.source.Restart(t)
-	f.RunFor(7 * time.Second)
-	if _, err := f.source.Flows().Open(f.Now, request); err != nil {
-		t.Fatal(err)
+	for address, destination := range map[string]mesh.Destination{"172.16.0.2:80": toService, fmt.Sprintf("10.0.%d.2:80", toTarget.Site): toTarget} {
+		// A site that has answered before the isolation has a wait of its own.
+		for connectedDuration, isolatedDuration := range map[time.Duration]time.Duration{0: 7 * time.Second, 2 * time.Second: 6300 * time.Millisecond} {
+			t.Run(fmt.Sprint(address, "/", connectedDuration), func(t *testing.T) {
+				t.Parallel()
+				f := newFixture(t)
+				tuple := newSourceTuple(address)
+				if connectedDuration == 0 {
+					f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
+					f.RunFor(time.Second)
+					failUplinks(f.source, mpls, isp, lte)
+				}
+				f.source.Restart(t)
+				f.RunFor(connectedDuration)
+				failUplinks(f.source, mpls, isp, lte)
+				f.RunFor(isolatedDuration)
+				request := flow.Request{Destination: destination, Policy: f.source.Config().Policies.Default(), Tuple: tuple}
+				info, err := f.source.Flows().Open(f.Now, request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				startTime := f.Now
+				f.waitUntil(10*time.Second, "the decision", func() bool { return f.source.Flows().PendingCount() == 0 })
+				duration, reason := f.Now.Sub(startTime), f.decisions[info.ID].Reason
+				if duration > maxOpenDuration || reason != mesh.ReasonDefaultPath {
+					t.Errorf("the open ended as %v after %v, expected the default path within %v", reason, duration, maxOpenDuration)
+				}
+			})
+		}
 	}
-	startTime := f.Now
-	f.waitUntil(10*time.Second, "the decision", func() bool { return f.source.Flows().PendingCount() == 0 })
-	var violation error
-	if duration := f.Now.Sub(startTime); duration > maxOpenDuration {
-		violation = fmt.Errorf("the open took %v, expected at most %v", duration, maxOpenDuration)
-	}
-	knownbug.ExpectFailure(t, 513, violation)
 }

@@ -169,11 +169,16 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 	}
 	decision := t.placeAtFormerSite(now, key, flowPolicy, flow.decisionTime)
 	if key.hasTuple && decision.Reason == mesh.ReasonPending && !t.isCatchingUp && t.hasLiveSite(now, key.destination) {
-		t.awaitRestore(now, key) // Its timeout must not follow the selector's wait for a preferred path.
+		t.awaitRestore(now, key, now) // Its timeout must not follow the selector's wait for a preferred path.
 	}
 	if key.hasTuple && decision.Path.Site != 0 {
-		awaitsChosenSite := t.awaitChosenSite(now, decision.Path)
-		if t.restoreByTuple[flow.tuple.key] != nil || t.awaitRestore(now, key) || awaitsChosenSite {
+		startTime, awaitsChosenSite := now, false
+		if t.isUncheckedDefault(now, decision) { // Every site has been silent since the request, which counts as the wait.
+			startTime = flow.decisionTime
+		} else {
+			awaitsChosenSite = t.awaitChosenSite(now, decision.Path)
+		}
+		if t.restoreByTuple[flow.tuple.key] != nil || t.awaitRestore(now, key, startTime) || awaitsChosenSite {
 			return mesh.Decision{Reason: mesh.ReasonPending}
 		}
 	}
@@ -181,6 +186,11 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		return t.selector.AddSecondPath(now, decision, flowPolicy)
 	}
 	return decision
+}
+
+// isUncheckedDefault reports whether decision is the placement of an isolated gateway (P4), which has no round trip.
+func (t *Table) isUncheckedDefault(now mesh.Time, decision mesh.Decision) bool {
+	return decision.Reason == mesh.ReasonDefaultPath && t.selector.GetEvidence(now, decision.Path).RoundTripTime < now.Add(-mesh.MaxRoundTripAge)
 }
 
 // placeAtFormerSite selects any site of the destination if key has no former site that still serves it,

@@ -104,7 +104,8 @@ func (p *peer) stopRestore(flow *Flow) {
 // awaitRestore reports whether a new flow with a tuple must wait, because a site of its destination
 // may hold that tuple from before the local restart: placing it anew could change its path within
 // the dwell time. The first call for a site sends it a keepalive, whose acknowledgement ends the wait.
-func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
+// A site's timeout counts from the earliest startTime.
+func (t *Table) awaitRestore(now mesh.Time, key pendingKey, startTime mesh.Time) (mustWait bool) {
 	sites, timeout := []mesh.SiteID{key.destination.Site}, restoreTimeout
 	if key.destination.Service != 0 {
 		service := t.config.Service(key.destination.Service)
@@ -121,9 +122,7 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 			continue
 		}
 		peer := t.getPeer(now, site)
-		if peer.restoreRequestTime == 0 {
-			peer.restoreRequestTime = now
-		}
+		peer.restoreRequestTime = min(cmp.Or(peer.restoreRequestTime, startTime), startTime)
 		deadline := max(peer.restoreRequestTime.Add(timeout), peer.restoreRecordTime.Add(restoreTimeout))
 		if now < deadline && !peer.isRestoreComplete {
 			t.requestRestore(now, peer, deadline)
