@@ -121,7 +121,7 @@ func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 func (f *Forwarder) mayHaveOpenedElsewhere(e *entry) bool {
 	hasSent := e.control.hasLocalPacket || e.control.visitedActivity.sentBytes > 0
 	if !f.mayHaveOtherGateway(e) {
-		return e.isMidstream && f.mayOpenLocally(e)
+		return e.isMidstream && hasSent && f.mayOpenLocally(e)
 	}
 	return (e.isMidstream || (!e.control.isCutOff || e.isUnconfirmed()) && hasSent) && f.mayOpenLocally(e)
 }
