@@ -19,4 +19,5 @@ the client's gateway owns changes that verdict. At the client, that gateway open
 of wire version 2 lets the other end open or renew it. So while both hosts are silent for 60 s, and the server then sends first, no upgraded gateway can prevent the drop,
 unless it forges segments of the hosts' connection. Hosts can open more connections than any table holds, and a dead one looks like a silent one. An eviction leaves a5dadaf in the same state.
 
-`TestSecondReleaseAtTheClientKeepsAConnectionThatItsServerResumed` runs the program of a5dadaf and is the expected failure. Two upgraded gateways pass.
+`TestSecondReleaseAtTheClientKeepsAConnectionThatItsServerResumed` runs the program of a5dadaf and is the expected failure at the client. Two upgraded gateways pass.
+`TestEvictedConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` is that of the eviction. It checks the binding at a peer of wire version 2, not a5dadaf's verdict.

@@ -23,8 +23,16 @@ It resumes with its ID when it moves, or when an edit permits its path. Flow API
 
 **Cost.** The flow loses its packets where it used to work. A data plane of the Flow API must obey the new field. The lab's modelled data plane ignores it.
 
-**Open, no time: a site of the second release.** It has no such flag, and sends on the path of any binding that it holds. Withdrawing the binding was not tried; that site would then open a flow of its own, under the policy that it matches.
-The owner's direction stops in any case.
+**Given up: a site of the second release.** The owner's direction stops in any case. For the other, the owner controls only the binding and the rate reports, and each choice breaks a promise.
+The functions are those of `a5dadaf`.
+
+| The site holds | Result |
+|---|---|
+| A binding on the flow's path | `copyDecision` sends on it, whatever its policy permits |
+| A binding with a reason that has no path, such as `shed` | `lacksDecision` discards the message, so the previous binding stays |
+| A binding on another path | The ends differ for as long as the suspension lasts (P6). If the owner takes that path too, the flow moves to a path that has failed (P3) |
+| No binding | `trackEntry` opens a flow of its own for the next reply, under the policy that the reply matches. The directions then follow two decisions (P6), and that policy may permit the same transport. A restart of the owner also loses the flow |
+| A rate limit | It has a floor, and does not apply to priorities 0 and 1 |
 
 **Test.** `TestFlowWithoutAnyPermittedPathIsSuspended` replaces the expected failure, and `TestSuspendedFlowCarriesNoPacketInEitherDirection` checks the forwarder.
 `TestSiteOfTheSecondReleaseSendsNoPacketOfASuspendedFlow` is the expected failure.

@@ -272,6 +272,24 @@ func TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease(t *testing.T)
 	}
 }
 
+func TestEvictedConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease(t *testing.T) {
+	const connectionCount = testMaxFlows/2 + 1 // over three quarters of one host's share
+	m := newTestMesh(t)
+	m.client.useSecondWireVersion(m.server)
+	for index := range uint16(connectionCount) {
+		if count := m.server.table.InboundCount(); count != int(index) {
+			t.Fatalf("%d bindings while the table has room, expected %d", count, index)
+		}
+		m.client.openConnection(m.server, replacePort(serverTuple, 2000+index))
+	}
+	m.advanceTime(pressureIdleTimeout + 2*sweepInterval)
+	var violation error
+	if count := m.server.table.InboundCount(); count != connectionCount {
+		violation = fmt.Errorf("%d bindings, which are that gateway's only record of the initiators, expected %d", count, connectionCount)
+	}
+	knownbug.ExpectFailure(t, 273, violation)
+}
+
 func TestConnectionOutlastsAnySilence(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.client, m.server)
