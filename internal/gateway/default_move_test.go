@@ -34,3 +34,24 @@ func TestFlowThatWaitsWhenIsolationReachesTenSecondsTakesDefaultPath(t *testing.
 	f.RunFor(6500 * time.Millisecond) // The request times out 4 s later.
 	f.expectDecision(f.openFlow(toTarget, "voice"), mpls, mesh.ReasonDefaultPath)
 }
+
+// The source sends no probe during its pause, so no answer arrives for as long, one round trip later.
+func TestSlowPathThatAnswersKeepsDwellingFlowFromDefaultPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	id := f.openSettledFlow(toTarget, "default")
+	failUplinks(f.target, mpls)
+	f.waitUntil(mesh.MaxFailoverTime, "the failover", func() bool { return len(f.moves) == 1 })
+	dwellEndTime := f.Now.Add(mesh.MinDwellTime)
+	for _, uplink := range []mesh.UplinkIndex{isp, lte} {
+		f.target.Impairments[uplink] = addDelay(6 * time.Second)
+	}
+	f.RunFor(6 * time.Second)
+	f.source.IsPaused = true
+	f.RunFor(5 * time.Second)
+	f.source.IsPaused = false
+	f.RunFor(dwellEndTime.Sub(f.Now) - 100*time.Millisecond)
+	f.expectMoveCount(1)
+	f.RunFor(f.source.Flows().Find(id).DwellEnd().Sub(f.Now) + time.Second) // It began with the target's acknowledgement.
+	f.expectDecision(id, mpls, mesh.ReasonDefaultPath)
+}

@@ -104,6 +104,11 @@ func (m *Monitor) HasFailed(now mesh.Time) bool {
 	return m.state == StateFailed && now.Sub(m.failureTime) <= maxFailureAge
 }
 
+// HasAnswered reports whether an echo has arrived within the window. Its round trip may be too long for a sample.
+func (m *Monitor) HasAnswered(now mesh.Time) bool {
+	return m.echoArrivalTime != 0 && now.Sub(m.echoArrivalTime) < estimator.WindowDuration
+}
+
 // Estimate returns the path's quality. The result is valid until the next call.
 func (m *Monitor) Estimate(now mesh.Time) *estimator.Estimate { return m.samples.Estimate(now) }
 

@@ -74,7 +74,7 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
 		return flow.Evidence{
 			IsMissing: true, HasFailed: monitor.HasFailed(now), MayBeQueued: now < s.getQueueEndTime(monitor),
-			EarlierRoundTripTime: monitor.LastRoundTripTime(),
+			EarlierRoundTripTime: monitor.LastRoundTripTime(), HasAnswered: monitor.HasAnswered(now),
 		}
 	}
 	return flow.Evidence{RoundTripTime: monitor.LastRoundTripTime()}
