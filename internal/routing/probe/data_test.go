@@ -33,12 +33,16 @@ type tunnelEnd struct {
 	lagCount int                 // the age of the reading that ReadCounters returns, in ticks
 
 	paddingCount uint32
+	isOverBudget bool
+	isLinkDown   bool // drops the probes of this end
 }
 
-func (*tunnelEnd) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool { return true }
+func (e *tunnelEnd) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool { return !e.isOverBudget }
 
 func (e *tunnelEnd) SendProbe(now mesh.Time, _ mesh.Path, _ mesh.Urgency, _ mesh.MessageClass, message []byte) bool {
-	e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
+	if !e.isLinkDown {
+		e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
+	}
 	return true
 }
 
@@ -247,6 +251,26 @@ func TestPathThatDropsAllDataFailsAtBothEnds(t *testing.T) {
 		}
 		if sender, receiver := f.sender.monitor.State(), f.receiver.monitor.State(); sender != expectedState || receiver != expectedState {
 			t.Errorf("%d packets per tick: states %v and %v after 3 s, expected %v", sentCountPerTick, sender, receiver, expectedState)
+		}
+	}
+}
+
+// The test of the path has no budget, so the path stays in StateAlive while it drops the sender's probes and data.
+func TestOneWayOutageThatEndsIsNoBlackhole(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	f.sender.prober.SetDataPlane(f.sender)
+	f.sender.isOverBudget = true
+	const outageTickCount = uint32(4 * time.Second / tickInterval)
+	for tick := range outageTickCount + uint32(time.Second/tickInterval) {
+		f.sender.readings = append(f.sender.readings, mesh.DataCounters{Sent: tick * packetsPerTick})
+		f.sender.isLinkDown = tick < outageTickCount
+		if tick <= outageTickCount+3 { // The counters lag behind the probes.
+			f.runTick(0, 0)
+		} else {
+			f.runTick(packetsPerTick, packetsPerTick)
+		}
+		if f.sender.monitor.State() == StateFailed {
+			t.Fatalf("the path failed in tick %d, and delivers from tick %d", tick, outageTickCount)
 		}
 	}
 }
