@@ -16,5 +16,9 @@ after the request, on an alternative whose round trip may be near 0. If it is sl
 The commit "Wait 2.5 s for a preferred default path" had no such limit, and broke `availability` in 3 of 102 random seeds (745054, 745058 and 745075).
 `TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate` is the expected failure.
 
+Random seeds show two more forms ([bug 457](bug-457-untraced-seeds.md)). The site returns late in the flow's wait, and the preferred tunnel is slow; a relay that the search has not reached may have delivered since the request.
+Or two tunnels recover just before the wait ends, and only the later entry answers in time. `TestFlowThatWaitsForItsSiteIsExpectedToPassOverASlowDefaultPath` and
+`TestFirstFlowIsExpectedToPassOverADefaultPathThatHasJustRecovered` are their expected failures.
+
 **A regression.** For 30 s after a start, a flow with a tuple also waits 1 s for a silent site of its service, and that began only after the new wait (random seed 745216). The two now run together.
 `TestFirstTupleAfterRestartIsPlacedInTimeBesideASilentSite` failed without that.

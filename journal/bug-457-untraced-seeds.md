@@ -1,11 +1,14 @@
-# Bug 457: three random seeds break a promise (open, no time)
+# Bug 457: three random seeds break a promise
 
-**Found by** a developer (a model), in about 290 fresh simulated seeds. None has been traced or shown on real processes. `pathmesh-lab run random --simulate --seed N` repeats each.
+**Found by** a developer (a model), in about 290 fresh simulated seeds. They were traced at 268be96, together with nine more. `pathmesh-lab run random --simulate --seed N` repeats each at that commit.
 
-| Seed | Violation |
-|---|---|
-| 745509 | A failover through a relay that pauses for 0.2 s ends 30 ms late, after its site returned. It also fails at ce5ce90 |
-| 745630 | A first flow takes a relayed path 3 s after its request, although the preferred tunnel was usable |
-| 746044 | A first flow takes a later `default_path` entry 3.7 s after its request, although the preferred tunnel was usable |
+| Seed | Violation | Cause |
+|---|---|---|
+| 745630, 720149, 720540 | A flow that waited for its site's return passes over a default path with a round trip of 1.2 to 2.3 s | The remainder of [bug 321](bug-321-slow-default-path.md) |
+| 720142 | A flow passes over a default path that recovered 0.1 s before its wait ended | The same |
+| 746044 | A flow passes over a default path that has answered, and then became slow | [Bug 560](bug-560-default-path-that-became-slow.md) |
+| 720148 | A flow passes over a default path that failed when it recovered | [Bug 561](bug-561-outage-taken-for-blackhole.md) |
+| 720356 | A binding is late | [Bug 562](bug-562-binding-into-nat-without-relays.md) |
+| 745509 | A failover through a relay that pauses for 0.2 s ends 30 ms late, after its site returned. It also fails at ce5ce90 | |
 
-The last two may be the remainder of [bug 321](bug-321-slow-default-path.md). `TestUntracedSeedsAreExpectedToViolateAPromise` is the expected failure.
+Any change of timing moves these seeds, so directed tests have replaced the one that ran them.

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
@@ -56,6 +57,33 @@ func TestFirstFlowTakesARelayOnceNoTunnelCanAnswer(t *testing.T) {
 	}
 }
 
+// placeWhileDefaultPathChanges opens a flow that waits 2.5 s for the dead mpls uplink, and calls impair after 1.5 s.
+func placeWhileDefaultPathChanges(t *testing.T, impair func(*fixture)) (*fixture, flow.ID) {
+	t.Helper()
+	f := newFixture(t)
+	f.openSettledFlow(toTarget, "default")
+	failUplinks(f.target, mpls, isp, lte)
+	f.RunFor(mesh.MaxMeasurementAge + time.Second)
+	failUplinks(f.target, mpls)
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(1500 * time.Millisecond)
+	impair(f)
+	f.waitUntil(5*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	return f, id
+}
+
+func TestFirstFlowTakesADefaultPathThatHasAnsweredAndBecomesSlow(t *testing.T) {
+	t.Parallel()
+	f, id := placeWhileDefaultPathChanges(t, func(f *fixture) { f.source.Impairments[isp] = addDelay(time.Second) })
+	f.expectDecision(id, isp, mesh.ReasonDefaultPath)
+}
+
+func TestFirstFlowLeavesADefaultPathThatHasAnsweredAndFails(t *testing.T) {
+	t.Parallel()
+	f, id := placeWhileDefaultPathChanges(t, func(f *fixture) { failUplinks(f.source, isp) })
+	f.waitUntil(time.Second, "a path that delivers", func() bool { return f.decisions[id].Path.Local == lte })
+}
+
 // The tunnels begin to deliver 1 s after the request, which is too late for a round trip on the preferred one.
 func TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate(t *testing.T) {
 	t.Parallel()
@@ -67,5 +95,39 @@ func TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate(t *testing.
 	f.RunFor(time.Second)
 	f.source.IsCutOffFrom = nil
 	f.waitUntil(5*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
+}
+
+// The site returns 2 s after the request, and the preferred tunnel then needs 2 s for a round trip.
+func TestFlowThatWaitsForItsSiteIsExpectedToPassOverASlowDefaultPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.openSettledFlow(toTarget, "default")
+	failUplinks(f.target, mpls, isp, lte)
+	f.target.Impairments[mpls] = addDelay(time.Second)
+	f.RunFor(mesh.MaxMeasurementAge + time.Second)
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(2 * time.Second)
+	failUplinks(f.target)
+	f.waitUntil(4*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
+}
+
+// Two uplinks recover together just before the wait ends, and the preferred one answers after it.
+func TestFirstFlowIsExpectedToPassOverADefaultPathThatHasJustRecovered(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.openSettledFlow(toTarget, "default")
+	failUplinks(f.target, mpls, isp, lte)
+	f.target.Impairments[mpls] = addDelay(150 * time.Millisecond)
+	f.RunFor(mesh.MaxMeasurementAge + time.Second)
+	failUplinks(f.target, mpls, isp)
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(2500 * time.Millisecond)
+	failUplinks(f.target)
+	f.waitUntil(time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	if remote := f.decisions[id].Path.Remote; remote == lte {
+		t.Fatalf("the flow is on uplink %d, expected one that has recovered", remote)
+	}
 	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
 }

@@ -70,8 +70,9 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		switch {
 		case now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
 			plan.Tests, isWaiting = append(plan.Tests, preferred), true
-			// P3's check has shown it alive, and one late answer does not refute that.
-			if preferred.Liveness < LivenessDown && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
+			// P3's check has shown it alive, and a step in delay explains LivenessDown too. But a flow cannot leave a silent site at once.
+			mayDeliver := preferred.Liveness < LivenessDown || preferred.Liveness == LivenessDown && preferred.Path.Site == best.Path.Site
+			if mayDeliver && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
 				chosen = preferred
 			}
 		// An uplink that has just become slow is silent for a round trip, and so is a slow one after an outage of all.
