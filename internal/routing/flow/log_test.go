@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
@@ -406,24 +408,42 @@ func TestFlowFollowsARecreatedServiceWithoutTheFirstLog(t *testing.T) {
 	}
 }
 
-func TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost(t *testing.T) {
-	network, _, owner := newLoggingNetwork(t)
+// checkServiceAfterLostDisk deletes a service at one gateway, and creates it again after the owner has lost its disk.
+func checkServiceAfterLostDisk(t *testing.T, isLegacy bool, selectGateway func(site, owner *testSite) *testSite) error {
+	network, site, owner := newLoggingNetwork(t)
+	network.isLegacy = isLegacy
 	request := owner.newServiceRequest(1)
 	overridingID := owner.placeFlow(request).ID
 	request.Tuple.Destination = netip.MustParseAddrPort("172.16.0.2:443")
 	id := owner.placeFlow(request).ID
+	request.Tuple = policy.FiveTuple{}
+	withoutTupleID := owner.placeFlow(request).ID
 	network.config = configtest.ApplyText(t, network.config, "delete service service-1")
-	owner.SetConfig(network.now, network.config)
-	network.runFor(time.Second)
+	selectGateway(site, owner).SetConfig(network.now, network.config)
+	network.runFor(3 * time.Second)
 	owner.restartWithEmptyDisk()
-	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "create service service-1 sites=site-1 prefixes=172.16.0.0/24"))
 	network.runFor(RestoreWindow)
-	expectEqual(t, "service of the flow to its address", owner.Find(id).Info().Service, owner.config.ServiceByName("service-1").ID)
-	var violation error
-	if owner.Find(overridingID).Info().Service == 0 {
-		violation = fmt.Errorf("flow %d, to another address, has no service, expected service-1", overridingID)
+	next := configtest.ApplyText(t, network.config, "create service other sites=site-1 prefixes=172.17.0.0/24")
+	owner.SetConfig(network.now, configtest.ApplyText(t, next, "create service Service-1 sites=site-1 prefixes=172.16.0.0/24"))
+	network.runFor(RestoreWindow)
+	expected := owner.config.ServiceByName("service-1").ID
+	expectEqual(t, "service of the flow to its address", owner.Find(id).Info().Service, expected)
+	for _, id := range []ID{overridingID, withoutTupleID} {
+		if service := owner.Find(id).Info().Service; service != expected {
+			return fmt.Errorf("flow %d, without the service's address, has the service %d, expected %d", id, service, expected)
+		}
 	}
-	knownbug.ExpectFailure(t, 410, violation)
+	network.checkSymmetry()
+	return nil
+}
+
+func TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost(t *testing.T) {
+	selectOwner, selectSite := func(_, owner *testSite) *testSite { return owner }, func(site, _ *testSite) *testSite { return site }
+	if err := errors.Join(checkServiceAfterLostDisk(t, false, selectOwner), checkServiceAfterLostDisk(t, true, selectOwner),
+		checkServiceAfterLostDisk(t, false, selectSite)); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, 410, checkServiceAfterLostDisk(t, true, selectSite))
 }
 
 func TestClosedTupleIsNotRecordedUnlessAnEarlierFlowMayReturn(t *testing.T) {

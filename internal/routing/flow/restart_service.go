@@ -84,7 +84,7 @@ func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.Fl
 		if !t.journal.mayHaveStaleBindings(peer.site) {
 			return false
 		}
-		service = &config.Service{ID: record.Service, FailoverDelay: config.DefaultFailoverDelay}
+		service = &config.Service{ID: t.aliasDeletedService(record.Service), FailoverDelay: config.DefaultFailoverDelay}
 	}
 	record.Service = service.ID
 	if t.journal.covers(id) && !t.journal.mayHaveStaleBindings(peer.site) {

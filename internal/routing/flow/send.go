@@ -370,6 +370,7 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 		record.Kind = wire.FlowRestore
 		if !t.isLegacyPeer(peer.site) {
 			record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
+			record.Service = t.aliasDeletedService(flow.service) // The owner may have missed the deletion.
 		}
 	case flow.sequence == sequenceUnsent:
 		flow.sequence = sequence

@@ -147,6 +147,7 @@ type Table struct {
 	denialScan          denialScan
 	suspensionTimes     map[forbiddenKey]mesh.Time // outlasts the groups, which offers replace
 	deletedServiceNames map[mesh.ServiceID]string
+	serviceByAlias      map[mesh.ServiceID]*config.Service // nil until findServiceByAlias needs it
 
 	clients           map[ClientID]bool
 	lastClient        ClientID
@@ -270,7 +271,7 @@ func (t *Table) SetCatchingUp(isCatchingUp bool) {
 // Flows that next denies end in the following calls of Advance.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 	t.recordDeletedServices(now, next)
-	t.config = next
+	t.config, t.serviceByAlias = next, nil
 	t.startDenialScan(now)
 	previousTimes := t.suspensionTimes
 	t.suspensionTimes = make(map[forbiddenKey]mesh.Time)
