@@ -32,12 +32,14 @@ In 1 they are an intact majority that must take edits, and in 2 they must not. F
 **The bound of the detection.** The value first had a resolution of one second, which left a window of 3 s. Now every heartbeat has its own.
 It must still travel: to A with a heartbeat, back with the next response, and to D and E with the next heartbeat. With 10 ms of delay, in steps of 50 ms, a follower's snapshot was exposed from 0.3 s and a leader's from 0.2 s.
 
-**Open, no time.** Within that window, and while there is no leader, D and E can receive probes or pre-votes that A sent after t. The proof does not cover that. Using probes as evidence was not tried.
+**Without a leader**, each Raft message that a replica receives adds a step to its value, so its pre-votes expose it too. A step ranks below any later heartbeat.
+A resumed replica can regain its steps by exchanging as many messages with a replica that lacks the evidence, before it hears the one that has it. It cannot regain a heartbeat.
+The cost is a write to the runtime directory for each such message, so `TestReplicaWithoutQuorumWritesNothing` now compares the data directory alone.
+
+**Open, no time.** That regain, and probes that A sent after t, within the window or without any Raft message. The proof does not cover them, and using probes as evidence was not tried.
 It could only shorten the window: the network may drop them all, which is execution 2 again.
 
-**Attempt** for the pre-votes (commit "Expose a resumed replica by its messages without a leader", and its revert). Each Raft message received without a leader added a step to the replica's value, at the cost of a write to the runtime directory.
-It fixed its test. But its timing made seed 85 of `TestRandomScenariosKeepThePromises` fail, which passes without it: a flow moved for `default_path` 26.6 s after its previous change, from a relayed path that delivered 72.9%.
-That is probably a separate fault of path selection, which was not diagnosed. So the attempt is sound as far as it was tested, and waits for that fix.
+The steps were reverted once, because their timing exposed [bug 441](bug-441-default-path-within-dwell.md), a separate fault of path selection.
 
 A hypervisor's generation ID would separate the two executions where it exists. The gateway reads none: that needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack.
 No virtual machine was available to test it, so that was not tried.
@@ -72,6 +74,6 @@ A sender could only skip counters at random, which needs a kernel that knows of 
 
 ## Tests
 
-`TestReplicaResumedFromMemorySnapshotDoesNotVote`, `TestResumedSnapshotGetsNewSession` and `TestResumedSnapshotRepeatsNoKeystream` fail without the fixes. `TestPauseAndRestartAreNoRollback` is the control.
+`TestReplicaResumedFromMemorySnapshotDoesNotVote`, `TestResumedReplicaDoesNotVoteWithOneThatHeardItWithoutLeader`, `TestResumedSnapshotGetsNewSession` and `TestResumedSnapshotRepeatsNoKeystream` fail without the fixes. `TestPauseAndRestartAreNoRollback` is the control.
 `TestPacketCipherMatchesTestVectors` compares with an independent implementation, and `TestRepeatedNonceRevealsNoRelationOfTags` covers a relay's legs.
-Expected failures: `TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot`, `TestResumedReplicaDoesNotVoteWithOneThatHeardItWithoutLeader` and `TestResumedSnapshotRepeatsNoKeystreamToSecondRelease`.
+Expected failures: `TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot` and `TestResumedSnapshotRepeatsNoKeystreamToSecondRelease`.

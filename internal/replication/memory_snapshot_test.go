@@ -75,7 +75,7 @@ func TestPauseAndRestartAreNoRollback(t *testing.T) {
 	}
 }
 
-// One of the two has had pre-votes from the replica since its snapshot, but those carry no progress.
+// One of the two has had pre-votes from the replica since its snapshot.
 func TestResumedReplicaDoesNotVoteWithOneThatHeardItWithoutLeader(t *testing.T) {
 	c := newCluster(t, 6)
 	leader, followers := c.waitForLeader()
@@ -97,10 +97,11 @@ func TestResumedReplicaDoesNotVoteWithOneThatHeardItWithoutLeader(t *testing.T) 
 	startNodes(resumed)
 	clear(c.blocked)
 	c.isolateNodes(leader, followers[1])
-	var violation error
 	lacking := []*node{resumed, witness, followers[3]}
 	if c.runUntil(20*time.Second, func() bool { return slices.ContainsFunc(lacking, func(n *node) bool { return n.plane.IsLeader() }) }) {
-		violation = errors.New("three replicas without an acknowledged edit elected a leader")
+		t.Fatal("three replicas without an acknowledged edit elected a leader")
 	}
-	knownbug.ExpectFailure(t, 53, violation)
+	c.healNetwork()
+	c.waitUntilAllVote(10 * time.Second)
+	c.waitUntilConverged(5 * time.Second)
 }

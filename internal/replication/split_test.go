@@ -2,12 +2,14 @@ package replication_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -45,10 +47,15 @@ func TestReplicaWithoutQuorumWritesNothing(t *testing.T) {
 	c := newCluster(t, 6)
 	killNodes(c.nodes[2:5]...)
 	c.runFor(5 * time.Second)
-	before := c.nodes[0].diskTime
+	readDataFiles := func() *store.Memory { // The runtime directory is in memory, and holds the replica's progress.
+		image := c.nodes[0].disk.CloneDevice()
+		image.ClearRuntime()
+		return image
+	}
+	before := readDataFiles()
 	c.runFor(time.Minute)
-	if c.nodes[0].diskTime != before {
-		t.Errorf("last write at %v, expected none after %v", c.nodes[0].diskTime, before)
+	if !reflect.DeepEqual(readDataFiles(), before) {
+		t.Error("the data directory has changed, expected no write")
 	}
 }
 

@@ -36,6 +36,8 @@ type RaftMessage struct {
 	LeaderTimestamp mesh.Time `cbor:"5,keyasint,omitzero"`
 	// Progress holds, by replica index, the latest that the sender knows of each replica. An older release ignores it, and sends none.
 	Progress [ReplicaCount]Progress `cbor:"7,keyasint,omitzero"`
+	// LeaderlessSteps refines Progress: it counts each replica's steps without a leader since then.
+	LeaderlessSteps [ReplicaCount]uint64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Bootstrap gives the recovering replica with RaftID the first record of its new log.

@@ -101,7 +101,7 @@ type storedLog struct {
 
 	positions      *positionLog
 	syncedPosition logPosition // the last record of positions
-	progress       [wire.ReplicaCount]wire.Progress
+	progress       [wire.ReplicaCount]progress
 }
 
 // readLog reads the log, and applies no entry. An empty disk holds genesis at term 1, index 1. It blocks.

@@ -50,7 +50,7 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.
 		m.replica.stopVoting("another replica knows a later state of this one, which was probably resumed from a memory snapshot")
 		return
 	}
-	m.mergeProgress(received)
+	m.mergeProgress(now, received)
 	isFromLeader := slices.Contains(leaderMessageTypes, message.GetType()) && message.GetTerm() >= m.getTerm()
 	switch messageType := message.GetType(); {
 	case messageType == raftpb.MsgPreVote:
@@ -125,7 +125,8 @@ func encodeRaftMessage(envelope wire.RaftMessage, message *raftpb.Message) (_ []
 // sendRaftMessage sends all but heartbeats reliably. Raft tolerates loss, but a lost vote costs a whole campaign.
 func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 	peerIndex := getReplicaIndex(message.GetTo())
-	envelope := wire.RaftMessage{GroupID: m.groupID, Progress: m.progress.byReplica}
+	envelope := wire.RaftMessage{GroupID: m.groupID}
+	m.fillProgress(&envelope)
 	switch messageType := message.GetType(); {
 	case messageType == raftpb.MsgHeartbeat && !m.isLeader():
 		return // queued by stepDown
