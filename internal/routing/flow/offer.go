@@ -49,7 +49,7 @@ type Offer struct {
 	hasStoredFlows bool // the remote site may have acknowledged the offer for a flow that is still in the group
 	isUrgent       bool
 	isReplacement  bool // the flows have already waited for another offer
-	isSlow         bool // the round trip of its path may expire during maxFailoverWait
+	isSlow         bool // no acknowledgement can return within maxFailoverWait
 	isSiteChange   bool // it travels as a binding of its paths, because that site has no binding to attach it to
 	isLegacy       bool // the remote site cannot store it, so the journal does
 }
@@ -101,7 +101,7 @@ func (t *Table) getOfferingGroup(now mesh.Time, source *Group, move *move) *Grou
 	}
 	if group.Offer.isUrgent = move.kind == OfferUrgent; group.Offer.isUrgent {
 		_, roundTrip, _ := t.router.SelectControlPath(now, site, 0)
-		group.Offer.isSlow = roundTrip > mesh.MaxRoundTripAge/2
+		group.Offer.isSlow = roundTrip > maxFailoverWait
 	}
 	group.Offer.Decision, group.Offer.IsTentative, group.Offer.expiryTime = move.Decision, move.kind == OfferTentative, now.Add(offerLifetime)
 	return group
