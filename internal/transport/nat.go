@@ -187,7 +187,9 @@ func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, class mes
 	// Only a relay's copy states a local NAT's public endpoint. A copy without it must not arrive first, because the peer drops duplicates.
 	if p.current != nil && (!hasRelay || isPublic(t.local.Uplink(path.Local))) {
 		if otherPath, other := p.findLatestTunnel(func(other mesh.Path) bool { return other != path }); other != nil && other.isOpen(now) {
-			t.sendDirect(p, otherPath, wire.GetUrgency(packet), wire.AppendSignalDelivery(t.carrierBuffer[:0], wire.SignalDelivery{Packet: packet}))
+			message := wire.AppendSignalDelivery(t.carrierBuffer[:0], wire.SignalDelivery{Packet: packet})
+			t.sendOnLiveTunnelIfDown(now, p, otherPath, wire.GetUrgency(packet), message)
+			t.sendDirect(p, otherPath, wire.GetUrgency(packet), message)
 		}
 	}
 }
@@ -242,11 +244,8 @@ func (t *Transport) forwardSignal(now mesh.Time, site mesh.SiteID, uplink mesh.U
 	}
 	message := wire.AppendSignalDelivery(t.carrierBuffer[:0], delivery)
 	path, preferred := target.findLatestTunnel(func(path mesh.Path) bool { return path.Remote == uplink })
-	// A tunnel on which the site's packets arrive may deliver nothing in the other direction.
-	if preferred != nil && t.router.IsDown(path) {
-		if livePath, _, ok := t.router.SelectControlPath(now, site, 0); ok && !livePath.IsRelayed() {
-			t.sendDirect(target, livePath, wire.GetUrgency(delivery.Packet), message)
-		}
+	if preferred != nil {
+		t.sendOnLiveTunnelIfDown(now, target, path, wire.GetUrgency(delivery.Packet), message)
 	}
 	if preferred != nil && preferred.isOpen(now) {
 		t.sendDirect(target, path, wire.GetUrgency(delivery.Packet), message)
@@ -256,6 +255,17 @@ func (t *Transport) forwardSignal(now mesh.Time, site mesh.SiteID, uplink mesh.U
 	}
 	if path, latest := target.findLatestTunnel(func(mesh.Path) bool { return true }); latest != preferred && latest.isOpen(now) {
 		t.sendDirect(target, path, wire.GetUrgency(delivery.Packet), message)
+	}
+}
+
+// sendOnLiveTunnelIfDown sends message on the best live tunnel to p if the tunnel path is down.
+// A tunnel on which the packets of p arrive may deliver nothing in the other direction.
+func (t *Transport) sendOnLiveTunnelIfDown(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) {
+	if !t.router.IsDown(path) {
+		return
+	}
+	if livePath, _, ok := t.router.SelectControlPath(now, path.Site, 0); ok && !livePath.IsRelayed() {
+		t.sendDirect(p, livePath, urgency, message)
 	}
 }
 

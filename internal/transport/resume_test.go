@@ -62,3 +62,21 @@ func TestSignalAvoidsTheTunnelOnWhichItsRelayCannotSend(t *testing.T) {
 		t.Error("no session through the NAT, expected a signal on the relay's private line")
 	}
 }
+
+func TestSignalWithoutRelaysAvoidsATunnelThatIsDeadOutbound(t *testing.T) {
+	livePath, downPath := mesh.Path{Site: branchB}, mesh.Path{Site: branchB, Local: 1, Remote: 1}
+	closedPath := mesh.Path{Site: branchB, Local: 1, Remote: 2}
+	n := newConnectedTestNetwork(t, branchA, livePath)
+	source, target := n.getNode(branchA), n.getNode(branchB)
+	n.getNode(relayA).Transport, n.getNode(relayB).Transport = nil, nil
+	source.routes[branchB], source.downPath = []mesh.Path{livePath}, downPath
+	n.filter = func(packet *testPacket) bool { return packet.destination != target.links[1].endpoint }
+	n.runPeriodically(time.Second, 2*tickInterval, func() {
+		target.Send(n.now, downPath.Reverse(branchA), mesh.Urgent, []byte{oneWay})
+		n.runFor(tickInterval)
+		source.requestEcho(closedPath)
+	})
+	if !slices.ContainsFunc(source.received, func(received receivedMessage) bool { return received.path == closedPath }) {
+		t.Errorf("no reply on %+v, expected a signal on the live tunnel", closedPath)
+	}
+}
