@@ -9,13 +9,14 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-// The source has only its cellular uplink, and no tunnel to the one relay that still reaches the target.
-func TestFailoverFromCellularIsExpectedToFindAnotherRelayLate(t *testing.T) {
-	t.Parallel()
-	const siteCount, firstRelayIndex, relayCount = 150, 7, 13 // too many for a search to ask every relay
+// newCellularSourceFixture returns a flow of a source that has only its cellular uplink, in a mesh with too many relays for a search to ask all.
+func newCellularSourceFixture(t *testing.T) (*fixture, flow.ID) {
+	t.Helper()
+	const siteCount, firstRelayIndex, relayCount = 150, 7, 13
 	inventory := configtest.NewInventory(siteCount)
 	for index := range relayCount {
 		inventory.Sites[firstRelayIndex+index].Relay = true
@@ -25,13 +26,35 @@ func TestFailoverFromCellularIsExpectedToFindAnotherRelayLate(t *testing.T) {
 	failUplinks(f.source, mpls, isp)
 	id := f.openFlow(toTarget, "default")
 	f.RunFor(2 * time.Second)
+	return f, id
+}
+
+// cutOffTargetExceptFrom leaves target connected only to relay.
+func (f *fixture) cutOffTargetExceptFrom(relay mesh.SiteID) {
+	f.target.IsCutOffFrom = make(map[*gatewaytest.Node]bool)
+	for _, node := range f.Nodes {
+		f.target.IsCutOffFrom[node] = node.Site.ID != relay
+	}
+}
+
+// The source has no cellular tunnel to that relay yet.
+func TestFailoverFromCellularFindsAHomeRelayOfTheTargetInTime(t *testing.T) {
+	t.Parallel()
+	f, id := newCellularSourceFixture(t)
+	relay := f.source.Config().HomeRelays(toTarget.Site)[0]
+	f.cutOffTargetExceptFrom(relay)
+	const timeout = mesh.MaxFailoverTime - 500*time.Millisecond // The failure may show one probe interval later.
+	f.waitUntil(timeout, "the move to that relay", func() bool { return f.decisions[id].Path.Relay == relay })
+}
+
+// The one relay that still reaches the target is a home relay of neither end.
+func TestFailoverFromCellularIsExpectedToFindAnotherRelayLate(t *testing.T) {
+	t.Parallel()
+	f, id := newCellularSourceFixture(t)
 	active := f.source.Config()
 	relays, homeRelays := active.Relays(), slices.Concat(active.HomeRelays(6), active.HomeRelays(toTarget.Site))
 	relay := relays[slices.IndexFunc(relays, func(site mesh.SiteID) bool { return !slices.Contains(homeRelays, site) })]
-	f.target.IsCutOffFrom = make(map[*gatewaytest.Node]bool)
-	for index, node := range f.Nodes {
-		f.target.IsCutOffFrom[node] = mesh.SiteID(index+1) != relay
-	}
+	f.cutOffTargetExceptFrom(relay)
 	f.RunFor(mesh.MaxFailoverTime)
 	var violation error
 	if path := f.decisions[id].Path; path.Relay != relay {

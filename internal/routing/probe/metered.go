@@ -18,6 +18,11 @@ func (m *Monitor) CountMeteredOnlyEnds(now mesh.Time) (count uint8) {
 	return count
 }
 
+// HasOnlyMeteredUplinks reports whether every unmetered uplink of the local site is down.
+func (p *Prober) HasOnlyMeteredUplinks() bool {
+	return !hasUnmeteredUplink(p.Site(), p.UplinkStatus().Down)
+}
+
 func hasUnmeteredUplink(site *config.Site, excluded mesh.UplinkSet) bool {
 	for index := range site.Uplinks {
 		if !site.Uplinks[index].Metered && !excluded.Contains(mesh.UplinkIndex(index)) {

@@ -143,9 +143,16 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch
 		if !isReachable || current.isBlocked {
 			hasFirstLeg := s.findFirstLiveRank(relay, current.flowPolicy, current.getMinRoundTripTime()) != selector.NoDefaultRank
 			isForbiddenOnly := isReachable && s.findFirstLiveRank(relay, current.flowPolicy, 0) == selector.NoDefaultRank
-			s.testTunnels(now, relay, current.flowPolicy, isForbiddenOnly || !hasFirstLeg && urgency == mesh.Routine, current.getMinRoundTripTime())
+			needsMeteredLeg := !hasFirstLeg && (urgency == mesh.Routine || current.isBlocked && s.isMeteredLegUrgent(site, relay))
+			s.testTunnels(now, relay, current.flowPolicy, isForbiddenOnly || needsMeteredLeg, current.getMinRoundTripTime())
 		}
 	}
+}
+
+// isMeteredLegUrgent reports whether a search for site must not wait for the unmetered tunnels to relay, because none can answer.
+// That holds only for the home relays of site, because sites fall back to a cellular trunk together.
+func (s *Steering) isMeteredLegUrgent(site, relay mesh.SiteID) bool {
+	return s.prober.HasOnlyMeteredUplinks() && slices.Contains(s.config.HomeRelays(site), relay)
 }
 
 // getMinRoundTripTime returns the time before which a round trip proves nothing, because what blocks a flow may have taken that path too.
