@@ -46,3 +46,56 @@ func TestShortReturnOfServiceSiteIsExpectedToGoUnnoticed(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 91, violation)
 }
+
+// The requests that the relay has held are answered, with a round trip that has grown as it does behind a queue.
+func TestFailureAtTheEndOfARelaysPauseIsExpectedToRestartTheWait(t *testing.T) {
+	const pauseDuration = 2 * time.Second
+	f := newFixture(t)
+	id := f.openFlow(toTarget, "default")
+	f.RunFor(2 * time.Second)
+	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+	f.expectFailover(id)
+	f.RunFor(3 * time.Second)
+	path := f.decisions[id].Path
+	relay := f.Nodes[path.Relay-1]
+	relay.IsPaused = true
+	f.RunFor(pauseDuration - 200*time.Millisecond)
+	f.source.Impairments[path.Local] = dropOneWay(true, 0)
+	f.RunFor(200 * time.Millisecond)
+	relay.IsPaused = false
+	f.RunFor(mesh.MaxFailoverTime - pauseDuration)
+	var violation error
+	if f.decisions[id].Path == path {
+		violation = fmt.Errorf("the flow is on %+v 3 s after it stopped delivering", path)
+	}
+	f.expectFailover(id)
+	knownbug.ExpectFailure(t, 573, violation)
+}
+
+// checkFailoverBehindHeldPackets fails a saturated path outbound, on which every third packet of that direction has taken holdDuration.
+func checkFailoverBehindHeldPackets(t *testing.T, holdDuration time.Duration) error {
+	t.Helper()
+	f, id := newTwoPathFixture(t, 4, 10*time.Millisecond)
+	f.source.SetDataPlane(steadyDataPlane{&f.Now})
+	packetCount := 0
+	f.source.Impairments[mpls] = func(isOutbound bool) (time.Duration, bool) {
+		if packetCount++; packetCount%3 == 0 {
+			return delayOneWay(true, holdDuration)(isOutbound)
+		}
+		return 0, false
+	}
+	f.RunFor(3 * time.Second)
+	f.expectMoveCount(0)
+	f.source.Probes().RecordSaturation(f.Now, f.decisions[id].Path)
+	f.source.Impairments[mpls] = dropOneWay(true, 0)
+	f.RunFor(mesh.MaxFailoverTime)
+	return checkUplink(f.decisions[id].Path.Local, isp)
+}
+
+// The target counts those packets as they arrive, as it does behind an overflowing queue.
+func TestPacketsHeldBeforeAFailureAreExpectedToProlongTheWaitForAQueue(t *testing.T) {
+	if err := checkFailoverBehindHeldPackets(t, 0); err != nil {
+		t.Errorf("without held packets: %v", err)
+	}
+	knownbug.ExpectFailure(t, 16, checkFailoverBehindHeldPackets(t, 3*time.Second))
+}

@@ -103,3 +103,22 @@ func TestQueueAtServiceSiteKeepsDwellingFlow(t *testing.T) {
 		}
 	}
 }
+
+// Until its first late packet arrives, the site looks like the dead master of a redundant pair.
+func TestQueueAtServiceSiteIsExpectedToCauseFailover(t *testing.T) {
+	f, _ := newServiceFixture(t)
+	f.applyEdit("update service service-1 failover_delay=100ms")
+	f.RunFor(3 * time.Second)
+	id := f.openSettledFlow(toService, "default")
+	site, startTime := f.decisions[id].Path.Site, f.Now
+	queue := func(isOutbound bool) (time.Duration, bool) {
+		return delayOneWay(true, min(7*f.Now.Sub(startTime), time.Second))(isOutbound)
+	}
+	f.Nodes[site-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{queue, queue, queue}
+	f.RunFor(mesh.MaxFailoverTime)
+	var violation error
+	if decision := f.decisions[id]; decision.Path.Site != site && decision.Reason == mesh.ReasonPathFailed {
+		violation = fmt.Errorf("decision %+v left site %d, which loses no packet", decision, site)
+	}
+	knownbug.ExpectFailure(t, 74, violation)
+}

@@ -34,6 +34,16 @@ func TestFirstFlowIsExpectedToWaitForOneTestOfADeadUplink(t *testing.T) {
 	knownbug.ExpectFailure(t, 504, checkWaitBesideDeadUplink(t, 500*time.Millisecond))
 }
 
+// No round trip on that uplink completes in the first 500 ms, so until then it looks like the dead one of the previous test.
+func TestFirstFlowWaitsForASlowRemoteUplinkThatHasJustBeenRepaired(t *testing.T) {
+	f := newFixture(t)
+	failUplinks(f.target, mpls)
+	f.RunFor(40 * time.Second)
+	failUplinks(f.target)
+	f.target.Impairments[mpls] = delayOneWay(false, 550*time.Millisecond)
+	f.expectDecision(f.openFlow(toTarget, "default"), mpls, mesh.ReasonDefaultPath)
+}
+
 func TestFirstFlowWaitsForARemoteUplinkThatHasJustBecomeSlow(t *testing.T) {
 	for age := 250 * time.Millisecond; age < 3*time.Second; age += 250 * time.Millisecond {
 		f := newFixture(t)

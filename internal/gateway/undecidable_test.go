@@ -109,3 +109,27 @@ func TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 16, checkUplink(failed.uplink, mpls))
 }
+
+// The round trip grows, the outbound direction stops, and 2 s later the inbound one does.
+func TestDirectionsThatFailOneAfterTheOtherAreExpectedToMissFailover(t *testing.T) {
+	observe := func(hasFailed bool) observation {
+		return observeDeadline(t, func(f *fixture) {
+			const baseDelay, inboundStopDelay = 340 * time.Millisecond, 2 * time.Second
+			f.source.Impairments[isp] = delayOneWay(true, baseDelay)
+			f.RunFor(300 * time.Millisecond)
+			startTime := f.Now
+			f.source.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
+				if isOutbound {
+					return baseDelay + min(1000*f.Now.Sub(startTime), 2*time.Second), hasFailed
+				}
+				queueAge := max(0, f.Now.Sub(startTime)-inboundStopDelay)
+				return min(1000*queueAge, time.Second), hasFailed && queueAge > 0
+			}
+		})
+	}
+	failed, queued := observe(true), observe(false)
+	if failed != queued {
+		t.Errorf("observation %+v with two failures and %+v with two queues, expected equal ones", failed, queued)
+	}
+	knownbug.ExpectFailure(t, 572, checkUplink(failed.uplink, mpls))
+}
