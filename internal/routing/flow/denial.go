@@ -105,7 +105,5 @@ func (t *Table) repeatDenials(now mesh.Time, peer *peer) {
 func (t *Table) applyDenial(now mesh.Time, peer *peer, id ID) {
 	if flow := t.owned[id]; flow != nil && (flow.path.Site == peer.site || flow.getRecordSite() == peer.site) {
 		t.closeFlow(now, flow, CauseDenied)
-	} else if unbound := t.restart.unboundRecords[id]; unbound != nil && unbound.site == peer.site {
-		t.disclaimID(now, id)
 	}
 }

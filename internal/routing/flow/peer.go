@@ -22,9 +22,6 @@ const (
 	resyncTimeout     = 3 * time.Minute
 	bindingTimeout    = 5 * time.Minute
 
-	// maxClosedFlows bounds the closes of one owner that a site repeats after its restart.
-	maxClosedFlows = 1024
-
 	// A pass over all peers starts maintenanceInterval after the previous one, and visits maintenanceBatchSize per sweepStepInterval.
 	maintenanceInterval  = 10 * time.Second
 	maintenanceBatchSize = 128
@@ -68,8 +65,7 @@ type peer struct {
 	tupleProofs  map[ID]uint64            // of inbound flows; see restart_tuple.go
 	deniedByID   map[ID]*Flow             // removed bindings whose owner has neither acknowledged the denial nor closed them
 	tombstones   tombstoneSet
-	closedFlows  []*Flow // the last maxClosedFlows that the owner closed
-	restoreCount int     // inbound flows with flagRestoring
+	restoreCount int // inbound flows with flagRestoring
 	receiveTime  mesh.Time
 	receiveFloor uint64
 	receiveBase  uint64

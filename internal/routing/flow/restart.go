@@ -32,13 +32,6 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	}
 	peer.isResyncing = len(peer.groups) > 0
 	t.resyncPeer(now, peer)
-	peer.deniedByID = make(map[ID]*Flow)
-	for _, flow := range peer.closedFlows { // The owner's log may have missed their closes.
-		if peer.inboundByID[flow.id] == nil && !t.isLegacyPeer(site) {
-			peer.deniedByID[flow.id], flow.sequence = flow, t.lastSequence+1
-			t.enqueueDenial(now, peer, flow)
-		}
-	}
 }
 
 // EncodeBindings yields updates with the complete bindings of the owned flows on path, for a site that may have restarted.
