@@ -70,7 +70,10 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		return
 	}
 	flow.sequence = sequenceAcknowledged
-	if flow.state == stateClosed {
+	if flow.state == statePending {
+		t.hasPendingBacklog, t.deadline = true, now
+	}
+	if flow.state != statePlaced {
 		return
 	}
 	flow.flags |= flagPeerHasTuple | flagPeerHasPath
