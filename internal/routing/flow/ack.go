@@ -70,10 +70,7 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		return
 	}
 	flow.sequence = sequenceAcknowledged
-	if flow.state == statePending {
-		t.hasPendingBacklog, t.deadline = true, now
-	}
-	if flow.state != statePlaced {
+	if flow.state == stateClosed {
 		return
 	}
 	flow.flags |= flagPeerHasTuple | flagPeerHasPath

@@ -82,9 +82,6 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	t.setLease(now, flow, request.Lease)
 	t.addPendingFlow(flow, tuple)
 	decision := t.selectPlacement(now, flow, key, request.Policy)
-	if t.announcePlacement(now, flow, decision) {
-		decision = mesh.Decision{Reason: mesh.ReasonPending}
-	}
 	switch {
 	case decision.Reason == mesh.ReasonPending:
 		t.enqueuePendingFlow(flow, key)
@@ -230,7 +227,6 @@ func (t *Table) stampDecision(now mesh.Time, decision mesh.Decision) Decision {
 // completeOpen places or refuses a pending flow and emits event for it.
 func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgency mesh.Urgency, event Event) {
 	flow.setDecision(&decision)
-	t.endAnnouncement(now, flow, decision.Path.Site)
 	if decision.Path.Site == 0 {
 		t.removeOwnedFlow(now, flow)
 	} else {
@@ -282,7 +278,7 @@ func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
 	} else if t.isCatchingUp { // The current version may have that destination under another ID.
 		return false
 	}
-	if decision.Reason == mesh.ReasonPending || t.announcePlacement(now, flow, decision) {
+	if decision.Reason == mesh.ReasonPending {
 		return false
 	}
 	if !t.logPlacement(now, flow, key, decision) {
@@ -353,7 +349,6 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	if flow.getRecordSite() != flow.path.Site {
 		t.withdrawFlow(now, flow)
 	}
-	t.endAnnouncement(now, flow, 0)
 	delete(t.owned, flow.id)
 	t.slots.remove(flow)
 	t.tuples.remove(flow)

@@ -260,7 +260,6 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 // restorePendingFlow gives the ID, policy and decision of a restore record to the flow that a client has opened with the same tuple.
 func (t *Table) restorePendingFlow(now mesh.Time, flow *Flow, record *wire.FlowRecord, decision Decision, dwellEnd mesh.Time) {
 	event := Event{Kind: EventDecided, PendingID: flow.id}
-	t.endAnnouncement(now, flow, 0)
 	delete(t.owned, flow.id)
 	t.deleteLogEntries(now, flow)
 	flow.id, flow.policy, flow.service = ID(record.ID), policy.ID(record.Policy), record.Service

@@ -115,7 +115,6 @@ type Table struct {
 	pendingQueues     []*pendingQueue
 	pendingQueueByKey map[pendingKey]*pendingQueue
 	classifiers       map[*Flow]Classifier // of the pending flows; may hold nil
-	announcements     map[*Flow]*Flow      // see announcePlacement
 	classifiedVersion uint64               // of the last reclassifyPendingFlows
 	hasPendingBacklog bool                 // Advance must call RetryPending
 
@@ -182,7 +181,6 @@ func NewTable(now mesh.Time, options Options) *Table {
 		groups:              make(map[groupKey]*Group),
 		pendingQueueByKey:   make(map[pendingKey]*pendingQueue),
 		classifiers:         make(map[*Flow]Classifier),
-		announcements:       make(map[*Flow]*Flow),
 		peerBySite:          make(map[mesh.SiteID]*peer),
 		clients:             make(map[ClientID]bool),
 		restart:             newRestartState(),
