@@ -26,21 +26,21 @@ const (
 	sweepDelay = 2*time.Second - pollInterval
 )
 
-// assumeAllOwners makes every site a former owner, on every tunnel, if the mesh is small. Once a site has answered, it omits the metered ones.
+// assumeAllOwners makes every site a former owner, on every tunnel, if the mesh is small and no site has answered since the start.
 func (t *Table) assumeAllOwners() {
 	previous, local := &t.summary.previous, t.config.Site(t.site)
 	if local == nil || t.config.SiteCount() > maxSweptSites {
 		return
 	}
-	isCutOff := true
 	for site := range t.config.InstalledSites() {
-		isCutOff = isCutOff && (site.ID == t.site || t.sender.GetWireVersion(site.ID) == 0)
+		if site.ID != t.site && t.sender.GetWireVersion(site.ID) != 0 {
+			return
+		}
 	}
 	for site := range t.config.InstalledSites() {
 		for index := range len(local.Uplinks) * len(site.Uplinks) {
 			path := mesh.Path{Site: site.ID, Local: mesh.UplinkIndex(index / len(site.Uplinks)), Remote: mesh.UplinkIndex(index % len(site.Uplinks))}
-			isMetered := local.Uplinks[path.Local].Metered || site.Uplinks[path.Remote].Metered
-			if site.ID != t.site && t.config.HasPath(t.site, path) && (isCutOff || !isMetered) {
+			if site.ID != t.site && t.config.HasPath(t.site, path) {
 				previous.inboundPaths = append(previous.inboundPaths, path)
 			}
 		}
