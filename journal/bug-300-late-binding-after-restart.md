@@ -23,7 +23,12 @@ on metered uplinks too. Six tests of the gateway then failed, among them a catch
 effects of timing alone. It was reverted.
 
 A narrower form is kept: in a mesh of up to 64 sites, a site without a summary that has no session 1.7 s after its start contacts every other. That covers its own outage
-(`TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip`), and not the owner's, which is **open, no time**: the attempt has not been shown to break a promise. **Cost:** those handshakes, for up to 320 s.
+(`TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip`), and not the owner's. **Cost:** those handshakes, for up to 320 s.
+
+**Given up: the owner's outage.** "Try contacting every site on unmetered tunnels after a start without a summary" met the limit on a direct, unmetered path, and was reverted. The case behind two NATs still took 4.48 s of 3.22 s,
+every first boot in a small mesh called every site, and `TestFlowWithoutSLALeavesLossyLineAtAnyStartTime` failed. That test also fails at other start times without the attempt, so the attempt has not been shown to break a promise.
+For a metered path there is a proof. The site cannot tell a silent owner with a flow on that path from a silent site with none. The first needs a handshake in flight on it at all times,
+and in the second an idle metered uplink may probe only its home relays.
 
 **Failed attempt.** A window of 2,048 messages, in the commit "Try a window of 2,048 binding messages". Simulated, for 100,000 flows, a round trip of 320 ms and a buffer of 100 ms:
 

@@ -20,7 +20,16 @@ Two designs were rejected on paper. Syncing the summary would rewrite 4 bytes fo
 **Given up: an isolated gateway that loses its disk, or reboots after it failed or stalled.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
 and the next one starts in the same state as if it had never been opened.
 
-**Open, no time: the same for a gateway that is not isolated.** Its placement could wait for the acknowledgement of its binding, at the cost of a round trip. That was not tried.
+**Given up: the same for a gateway that is not isolated.** Only the flow's site can then hold it, so the placement would have to wait for the binding's acknowledgement.
+That failed (the commit "Try placing a flow only once its site has acknowledged the binding", and its revert). Every open took another round trip, and 8 of the gateway's 266 tests failed. Three of them show the cost on slow paths:
+
+| Test | Result |
+|---|---|
+| `TestOpenEndsInTimeIfItsSiteReturnsOnSlowPaths` | No decision within the open's deadline |
+| `TestFirstFlowIsPlacedOnSlowPath` | A flow to a reachable site was refused as `unreachable` |
+| `TestFirstFlowWaitsForAVerySlowDefaultPath` | The flow took a later `default_path` entry |
+
+Two more require an open without any wait, one opens a tuple at both ends at once and was left with no flow at one of them, and two were not traced. This is no proof: a wait that ends at the deadline would protect the flows on fast paths, still at a round trip each.
 
 **A crash while the disk fails or stalls** is covered by a second copy of the log in the runtime directory, which has its own writer and is awaited too. A start prefers it.
 **Cost:** the log's size in memory. `TestRuntimeCopyOutlastsACrashWhileTheDiskFails` fails without it. The simulator has no such copy.
