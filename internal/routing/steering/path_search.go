@@ -30,7 +30,7 @@ const (
 	// maxLegQueryRoundTrip is the longest round trip to a relay with which a failover waits for its report.
 	maxLegQueryRoundTrip = 400 * time.Millisecond
 	// maxExhaustivePairCount bounds the sites times the relays of a mesh in which every site may ask every relay at once.
-	maxExhaustivePairCount = 1 << 30
+	maxExhaustivePairCount = 2000
 )
 
 // searchKey identifies the policies that share a search, because they permit the same paths.
