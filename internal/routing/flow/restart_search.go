@@ -73,7 +73,7 @@ func (t *Table) listSearchedSites(now mesh.Time) []mesh.SiteID {
 	for _, peer := range t.peers {
 		if peer.isAwaitingRestore(now) && !slices.Contains(holders, peer.site) {
 			holders = append(holders, peer.site)
-		} else if peer.isSilentOwner() {
+		} else if isOnDuty && peer.isSilentOwner() {
 			owners = append(owners, peer.site)
 		}
 	}
