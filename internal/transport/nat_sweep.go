@@ -19,7 +19,7 @@ const (
 	// maxSweepBatchSize bounds one round, which delays the site's other handshakes by up to half a second.
 	maxSweepBatchSize = handshakesPerSecond / 2
 	// sweepRatePerSite covers four attempts of an initiation to each of two public uplinks.
-	sweepRatePerSite = 3 * units.Kbit
+	sweepRatePerSite = 12 * units.Kbit
 )
 
 // natSweep is the progress through the inventory.
