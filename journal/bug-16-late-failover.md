@@ -41,6 +41,14 @@ With eight lost requests that took up to 3.15 s (`TestFlowOutsideDwellTimeLeaves
 The expected failures are `TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover`,
 `TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
 
+## Packets that were held
+
+In random seed 720062, a line held 30% of its packets for 5.4 s until a trunk on the path failed in the same direction. The peer counted them for another 1.3 s, and flows outside their dwell time left 19 ms late.
+Rising counts without an echo are also what an overflowing queue shows, for which such flows [wait](bug-74-false-path-failures.md) on a saturated path.
+
+**Open.** Ending that wait 2.7 s after the last round trip should fix it, but was not tried: it would bring back false failovers behind real queues, which are far more common than a line that reorders by seconds.
+`TestPacketsHeldBeforeAFailureAreExpectedToProlongTheWaitForAQueue` is the expected failure.
+
 ## Budgets
 
 **Fixed.** The requests used to stop on a metered uplink that was congested or had spent its daily bytes, towards a late peer, and beyond about five slow paths. Now only the rates that the two gateways advertise limit them.

@@ -29,6 +29,7 @@ and from 0.45% to 0.79% in `cellular-failover`, and false failovers fell from 78
 a target that failed during the move kept the flow on its dead path for over 3 s, and `TestTargetThatDiesDuringFailoverNeedsNoVerdict` failed.
 
 **Given up: a flow that leaves a service's site.** A redundant data center may interrupt any flow for only 330 ms when its master dies, and a queue of 400 ms on the master's lines looks the same until then.
+`TestQueueAtServiceSiteIsExpectedToCauseFailover` is the expected failure, with a `failover_delay` of 100 ms.
 
 **Open by choice: critical flows.** "Try deferring the failover of critical flows" fixed the case and broke no promise. But it raised their avoidable time 2.3 times in the four families with hard failures (simulated, 40 gateways, 3 seeds),
 and failed 16 fault tests that demand a move within 0.3 to 1 s. It silences every call without a second path on a dead line for 1.9 s, which we judge the worse bug.

@@ -8,7 +8,8 @@
 
 **Fix.** Before status and events report it, up to eight other sites are asked on it. The paths that went unanswered are still down at once.
 **Cost:** the report is 600 ms later, and each verdict sends up to eight handshakes. A metered uplink asks only peers with a session.
-A sample proves nothing about the other sites, so an uplink that reaches only a few of thousands can still read `down`. That is **open, no time**, with the expected failure `TestUplinkThatReachesOneSiteOfManyIsExpectedToReadDown`.
+A sample proves nothing about the other sites, so an uplink that reaches only a few of thousands can still read `down`. That is **open**: until a site is asked, an uplink that reaches only that site looks like a dead one.
+So every verdict would need a handshake with each site, on a trunk's failure from hundreds of sites at once, and with each hub. That is an argument of cost, and no proof; it was not tried. Paths keep their own states. The expected failure is `TestUplinkThatReachesOneSiteOfManyIsExpectedToReadDown`.
 
 **Test.** `TestRemoteFaultsMarkNoWorkingUplinkDown`, formerly an expected failure.
 
@@ -23,7 +24,15 @@ A sample proves nothing about the other sites, so an uplink that reaches only a 
 because its NAT drops all that the owner sends. So it must send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow uplink cannot carry.
 That bound is 0.9 kbit/s for each site, with no retry, answer or data.
 
-**Open, no time:** a mesh of up to 750 sites on an uplink with 0.9 to 12 kbit/s for each. The bound does not cover it, and nothing was tried. `TestSiteOnASlowUplinkIsExpectedToContactAnUnrecordedOwnerLate` is its expected failure.
+**Given up after an attempt:** a mesh of up to 750 sites on an uplink with 0.9 to 12 kbit/s for each, which the bound does not cover. "Try contacting every site at once on a slower uplink" demanded 3 kbit/s.
+Its queue delays the owners that are on record, which is the common case. These are the times to the failover, in virtual time with 200 sites and an uplink that queues packets of 171 bytes at its rate:
+
+| Uplink | Unrecorded owner, before | With the attempt | Recorded owner, before | With the attempt |
+|---|--:|--:|--:|--:|
+| 1 Mbit/s | 5.96 s | 2.61 s | 2.13 s | 2.55 s |
+| 600 kbit/s | 5.97 s | 3.16 s | 2.13 s | 3.07 s |
+
+A paced sweep that starts sooner was not tried. `TestSiteOnASlowUplinkIsExpectedToContactAnUnrecordedOwnerLate` is the expected failure.
 
 **Failed attempt, for a fast uplink** (the commit "Try contacting a mesh of thousands at once after a restart", and its revert). It reached the last of 3,000 sites in time. But a site cannot tell that it restarted alone.
 In these simulated runs of `veltora`, one each, all sites restart together, and the relays a second later:
