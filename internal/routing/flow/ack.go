@@ -27,7 +27,7 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 		t.acknowledgeFlow(now, peer, flow, ack.Sequence)
 	}
 	t.commitAcknowledgedFlows(now, peer.ackPath, &message)
-	peer.isResyncing = peer.isResyncing && (peer.inFlightCount > 0 || len(peer.urgentQueue) > 0)
+	peer.reviewResync()
 	t.sendTime = min(t.sendTime, peer.flushTime) // The window may have opened.
 	if !ack.IsRestoring {
 		t.completeRestore(now, peer)

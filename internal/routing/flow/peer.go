@@ -214,6 +214,11 @@ func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
 	}
 }
 
+// reviewResync ends isResyncing once no binding can be unacknowledged. It must follow every acknowledgement and timeout.
+func (p *peer) reviewResync() {
+	p.isResyncing = p.isResyncing && (p.inFlightCount > 0 || len(p.urgentQueue) > 0)
+}
+
 func (p *peer) discardMessages() {
 	p.urgentQueue, p.routineQueue, p.sentMessages = nil, nil, nil
 	p.extraWindow, p.hasTimedOut = 0, false

@@ -117,6 +117,31 @@ func TestWaitForRestoreIsBounded(t *testing.T) {
 	}
 }
 
+// The binding is acknowledged late, so no message follows its lost retransmission.
+func TestWaitForRestoreEndsAfterALostRetransmission(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	remote.openFlow(remote.newTupleRequest(owner, 1))
+	network.runFor(time.Second)
+	updateCount := 0
+	network.getDelays = func(message testMessage) []time.Duration {
+		if message.isAck() {
+			return []time.Duration{5 * oneWayDelay}
+		}
+		if updateCount++; updateCount > 1 {
+			return nil
+		}
+		return []time.Duration{oneWayDelay}
+	}
+	owner.restart(true)
+	network.runFor(10 * oneWayDelay)
+	network.heal()
+	network.runFor(time.Second)
+	requestTime := network.now
+	owner.openFlow(owner.newTupleRequest(remote, 2))
+	network.runFor(2 * time.Second)
+	expectEqual(t, "delay of the decision", owner.getOnlyEvent(EventDecided).Time.Sub(requestTime), 2*oneWayDelay)
+}
+
 func TestRetransmittedRestoreDoesNotRestoreClosedFlow(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	id := owner.restartAfterMove(remote).ID

@@ -134,6 +134,7 @@ func (t *Table) handleTimeouts(now mesh.Time, peer *peer) (flowCount int) {
 	if peer.inFlightCount < previousInFlightCount {
 		peer.attempt++
 		peer.extraWindow, peer.hasTimedOut = 0, true
+		peer.reviewResync()
 		t.scheduleFlush(peer, now.Add(peer.getRetryDelay(now)))
 	}
 	return flowCount
