@@ -42,9 +42,6 @@ func (h *hostState) listRetainedLANs(own prefixSet) []string {
 		if h.loopbackPorts != nil {
 			return h.hasEndpointRoute[link.Index]
 		}
-		if h.isAddressMissing && !h.hasSiteAddress(link.Index, own) && h.hasSiteRoute(link, own) {
-			return false // the transit link of a loopback port
-		}
 		if !slices.ContainsFunc(h.bindings, isWildcardPort) {
 			return true
 		}

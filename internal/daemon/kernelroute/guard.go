@@ -51,6 +51,8 @@ type Guard struct {
 	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
 	// LANInterfaces are those that have an address of the site and are no uplink, and those of listRetainedLANs.
 	LANInterfaces []string `json:"lan_interfaces,omitempty"`
+	// LoopbackAddresses are those of the loopback ports, which stay such ports while no interface has their address.
+	LoopbackAddresses []netip.Addr `json:"loopback_addresses,omitempty"`
 }
 
 // LocalPrefix is a part of the mesh's address space that the main table delivers.
@@ -77,6 +79,9 @@ func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Gua
 	inventory.Exposed = inventory.listExposedPrefixes(host.cleartextPrefixes)
 	remote, own := newPrefixSet(inventory.listDiscardedPrefixes()), newPrefixSet(inventory.listOwnPrefixes())
 	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay(own), LANInterfaces: host.listLANInterfaces(own)}
+	for _, index := range host.loopbackPorts {
+		guard.LoopbackAddresses = append(guard.LoopbackAddresses, host.bindings[index].Address.Addr())
+	}
 	for _, address := range slices.Concat(endpoints, host.listUplinkAddresses()) {
 		if prefix := newHostPrefix(address); own.hasSpecificCover(prefix) {
 			guard.SharedLocal, guard.SharedEndpoints = append(guard.SharedLocal, own.findCovering(prefix)), append(guard.SharedEndpoints, prefix)

@@ -9,9 +9,10 @@ import (
 )
 
 // listLoopbackPorts returns the indexes of the bindings without an interface whose address is on lo, or alone on an interface without routes.
+// One whose address is missing is included if it was before.
 func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 	for index, binding := range h.bindings {
-		link, _ := binding.SelectLink(h.links)
+		link, hasLink := binding.SelectLink(h.links)
 		if binding.Interface != "" || !binding.DependsOnLinks() {
 			continue
 		}
@@ -20,7 +21,8 @@ func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 			return rtnl.GetFamily(route.Prefix) == rtnl.GetFamily(address) && route.Prefix != address && !route.Prefix.Addr().IsLinkLocalUnicast() &&
 				slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return nextHop.LinkIndex == link.Index })
 		}
-		if link.IsLoopback || slices.Contains(link.Addresses, address) && !slices.ContainsFunc(mainRoutes, leavesByLink) {
+		wasLoopback := !hasLink && h.previous != nil && slices.Contains(h.previous.LoopbackAddresses, binding.Address.Addr())
+		if wasLoopback || link.IsLoopback || slices.Contains(link.Addresses, address) && !slices.ContainsFunc(mainRoutes, leavesByLink) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -73,6 +73,14 @@ func TestLANOfALoopbackPortOutlastsFaultsElsewhere(t *testing.T) {
 	for name, steps := range map[string][]string{
 		"one peer's route is withdrawn": {"route add ENDPOINT via 198.18.6.1\nroute delete 127.0.0.0/8 via 198.18.6.1"},
 		"the address is missing":        {"address delete 192.0.2.6/32 dev lo", "link set lo up", "address add 192.0.2.6/32 dev lo"},
+		"the address and the LAN's route are missing": {
+			"address delete 192.0.2.6/32 dev lo\nroute delete 10.0.6.0/24", "link set lo up",
+			"address add 192.0.2.6/32 dev lo", "route add 10.0.6.0/24 via 192.168.255.2",
+		},
+		"the carrier's route is missing too": {
+			"address delete 192.0.2.6/32 dev lo\nroute delete 10.0.6.0/24\nroute delete 127.0.0.0/8 via 198.18.6.1", "link set lo up",
+			"address add 192.0.2.6/32 dev lo", "route add 10.0.6.0/24 via 192.168.255.2\nroute add 127.0.0.0/8 via 198.18.6.1",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			installer, checkDelivery := startLoopbackPort(t, "lo", transit)
@@ -84,6 +92,18 @@ func TestLANOfALoopbackPortOutlastsFaultsElsewhere(t *testing.T) {
 			if err := checkDelivery(); err != nil {
 				t.Error(err)
 			}
+		})
+	}
+}
+
+func TestFormerLANThatLeadsToPeersIsAnUplinkWhileTheLoopbackAddressIsMissing(t *testing.T) {
+	for name, route := range map[string]string{"default route": "default", "route to the peers": "127.0.0.0/8"} {
+		t.Run(name, func(t *testing.T) {
+			installer, _ := startLoopbackPort(t, "lo", "route add 127.0.0.0/8 via 198.18.6.1")
+			netnstest.RunCommands(t, "address delete 192.0.2.6/32 dev lo\nroute delete 127.0.0.0/8 via 198.18.6.1\naddress flush dev lan\n"+
+				"address add 198.19.7.2/24 dev lan\nroute add 10.0.3.0/25 via 198.19.7.1\nroute replace "+route+" via 198.19.7.1")
+			installer.Reconcile()
+			checkLookups(t, map[string]string{"10.0.3.2": "device"})
 		})
 	}
 }
