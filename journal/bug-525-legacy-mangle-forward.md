@@ -6,9 +6,17 @@
 
 **Fix.** It reads `mangle` too.
 
-**Test.** `TestLegacyDropInTheForwardChainOfMangleIsClassified` failed without the fix. In the tester's script it is now reported. No tester has seen the fix.
+**Test.** `TestLegacyDropInTheForwardChainOfMangleIsClassified` failed without the fix. In the tester's script it is now reported.
 
-## Open, no time: a rule that names the LAN
+## A rule that names the LAN
 
-That script also shows a ready gateway after `-A FORWARD -i LAN -j DROP`, and after a REJECT that spares only another interface. The gateway supposes that other interfaces may still send.
-`TestLegacyDropOfTheOnlyLANInterfaceIsClassified` is the expected failure.
+That script also showed a ready gateway after `-A FORWARD -i LAN -j DROP`, and after a REJECT that spares only another interface.
+
+**Cause.** The gateway supposed that any other interface might still send.
+
+**Fix.** It follows the rules for each interface with a route into the site, and for each with an address in such an interface's subnet, as a VRRP address has.
+It reports the firewall if none of them can pass a packet. A site with a default route of its own keeps the old assumption, because the Internet's packets can use any interface.
+
+**Cost.** Suppose that the site's packets arrive by an interface that is none of those, and that the rules accept only that one. Three dropped packets without a passed one then cause a false report, until a packet passes or for 30 s.
+
+**Tests.** `TestLegacyDropOfTheOnlyLANInterfaceIsClassified` was the expected failure. `TestReadinessNamesALegacyFirewallThatBlocksTheLAN`, with real packets, failed without the fix.

@@ -24,23 +24,27 @@ var legacyTableNames = map[nftables.ChainHook][]string{
 }
 
 // classifyLegacyFirewall leaves empty tables in a kernel that had none, so it is only for drops that no chain of nftables explains.
-func classifyLegacyFirewall(f *family, point filterPoint, deviceName string) (kind firewallKind) {
+// lanNames lists the interfaces that forwarded packets can have on their other side. If it is empty, they can have any.
+func classifyLegacyFirewall(f *family, point filterPoint, deviceName string, lanNames ...string) (kind firewallKind) {
+	if len(lanNames) == 0 || *point.hook != *nftables.ChainHookForward {
+		lanNames = []string{anyInterface}
+	}
 	for _, name := range legacyTableNames[*point.hook] {
 		info, rules, err := readLegacyTable(f, name)
 		if err != nil {
 			continue
 		}
-		canAccept := func(includesConditional bool) bool {
-			walk := legacyWalk{rules, point.deviceSide, deviceName, includesConditional, make(map[int]outcomeSet)}
+		canAccept := func(lanName string, includesConditional bool) bool {
+			walk := legacyWalk{rules, point.deviceSide, deviceName, lanName, includesConditional, make(map[int]outcomeSet)}
 			outcomes := walk.evaluateChain(int(info.ChainOffsets[*point.hook]))
 			if outcomes&outcomeReturn != 0 {
 				outcomes |= walk.evaluateChain(int(info.PolicyOffsets[*point.hook]))
 			}
 			return outcomes&outcomeAccept != 0
 		}
-		if !canAccept(true) {
+		if !slices.ContainsFunc(lanNames, func(lanName string) bool { return canAccept(lanName, true) }) {
 			return firewallDropsEverything
-		} else if !canAccept(false) {
+		} else if !canAccept(anyInterface, false) {
 			kind = firewallDropsByDefault
 		}
 	}
@@ -55,11 +59,15 @@ const (
 	outcomeReturn
 )
 
+// anyInterface stands for an unknown name, so that a rule that names an interface is conditional.
+const anyInterface = ""
+
 // legacyWalk follows the packets that have the device on one side: all of them, or those that meet no further condition.
 type legacyWalk struct {
 	rules               map[int]legacyRule
 	deviceSide          int
 	deviceName          string
+	lanName             string // of the interface on the other side, or anyInterface
 	includesConditional bool
 	outcomesByOffset    map[int]outcomeSet
 }
@@ -75,8 +83,10 @@ func (w legacyWalk) evaluateChain(startOffset int) (outcomes outcomeSet) {
 		if !exists { // The table has changed between two reads.
 			return outcomes | outcomeAccept
 		}
-		isConditional := rule.hasOtherCondition || rule.interfaces[1-w.deviceSide] != interfaceMatch{}
-		if !rule.interfaces[w.deviceSide].matchesName(w.deviceName) || isConditional && !w.includesConditional {
+		lanMatch := rule.interfaces[1-w.deviceSide]
+		isConditional := rule.hasOtherCondition || w.lanName == anyInterface && lanMatch != interfaceMatch{}
+		matchesInterfaces := rule.interfaces[w.deviceSide].matchesName(w.deviceName) && (w.lanName == anyInterface || lanMatch.matchesName(w.lanName))
+		if !matchesInterfaces || isConditional && !w.includesConditional {
 			continue
 		}
 		added, mayContinue := w.evaluateTarget(rule, offset)

@@ -77,8 +77,8 @@ type Status struct {
 }
 
 // ReadStatus returns the status at time now. It is empty if the table cannot be read, which Install reports or repairs.
-// A firewall is judged only for a family in which the host forwards to a prefix of its own site.
-func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (status Status) {
+// ipv4LANs and ipv6LANs name the interfaces by which the host forwards to and from its own site. A family without any is not judged.
+func (t *Table) ReadStatus(now time.Time, ipv4LANs, ipv6LANs []string) (status Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	conn := new(nftables.Conn)
@@ -99,8 +99,8 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 	}
 	status.IsDiscarding = isLosing(discardedCounter, "")
 	chains, _ := conn.ListChains() // only names the suspects
-	for index, isForwarded := range [len(families)]bool{forwardsIPv4, forwardsIPv6} {
-		if !isForwarded {
+	for index, lanNames := range [len(families)][]string{ipv4LANs, ipv6LANs} {
+		if len(lanNames) == 0 {
 			continue
 		}
 		f := &families[index]
@@ -118,7 +118,7 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 			suspects := slices.DeleteFunc(listForeignChains(chains, f, point.hook), func(chain *nftables.Chain) bool {
 				return !dropsByDefault(chain) && isEmptyChain(conn, chain)
 			})
-			if t.seemsToDropEverything(conn, f, point, suspects, counts[passedName] > 0) {
+			if t.seemsToDropEverything(conn, f, point, lanNames, suspects, counts[passedName] > 0) {
 				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, suspects...))
 			}
 		}
@@ -128,11 +128,16 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 
 // seemsToDropEverything judges a firewall that is dropping packets at point. One that has passed any since it was last changed is
 // selective, which is the operator's choice. A change of iptables-legacy does not reset the counters, so its rules decide that.
-func (t *Table) seemsToDropEverything(conn *nftables.Conn, f *family, point filterPoint, suspects []*nftables.Chain, hasPassed bool) bool {
+func (t *Table) seemsToDropEverything(
+	conn *nftables.Conn, f *family, point filterPoint, lanNames []string, suspects []*nftables.Chain, hasPassed bool,
+) bool {
 	if len(suspects) > 0 {
 		return !hasPassed && !blocksOnlyPorts(conn, suspects)
 	}
-	kind := classifyLegacyFirewall(f, point, t.spec.DeviceName)
+	if len(t.spec.ExitPrefixes) > 0 {
+		lanNames = nil // The Internet's packets can use any interface.
+	}
+	kind := classifyLegacyFirewall(f, point, t.spec.DeviceName, lanNames...)
 	return kind == firewallDropsEverything || kind == firewallDropsByDefault && !hasPassed
 }
 

@@ -59,7 +59,7 @@ func (h *firewallHost) sendPackets() error {
 		_, _ = h.socket.WriteTo([]byte{0}, h.socket.LocalAddr()) // fails if postrouting drops it
 	}
 	h.now = h.now.Add(lossMemory / 2)
-	return h.table.ReadStatus(h.now, true, false).FirewallErr
+	return h.table.ReadStatus(h.now, []string{"lan"}, nil).FirewallErr
 }
 
 // checkReport requires a report that contains expected, or none if that is empty, for longer than lossMemory.
@@ -178,7 +178,7 @@ func FuzzParseLegacyRules(f *testing.F) {
 		if err == nil && size != len(entries) {
 			t.Errorf("the rules have %d bytes, expected %d", size, len(entries))
 		}
-		legacyWalk{rules, inputSide, "mesh0", true, make(map[int]outcomeSet)}.evaluateChain(0)
+		legacyWalk{rules, inputSide, "mesh0", anyInterface, true, make(map[int]outcomeSet)}.evaluateChain(0)
 	})
 }
 
@@ -194,11 +194,29 @@ func TestLegacyDropInTheForwardChainOfMangleIsClassified(t *testing.T) {
 
 func TestLegacyDropOfTheOnlyLANInterfaceIsClassified(t *testing.T) {
 	netnstest.EnterNamespace(t)
-	netnstest.RunCommands(t, "link add lan up type bridge")
-	runProgram(t, "iptables-legacy-restore", "*filter\n-A FORWARD -i lan -j DROP\nCOMMIT\n", "--wait")
-	var violation error
-	if classifyLegacyFirewall(&families[0], filterPoints[0], "mesh0") != firewallDropsEverything {
-		violation = errors.New("a firewall that drops every packet of the only LAN counts as selective")
+	for _, testCase := range []struct {
+		rules, lanNames string
+		dropsEverything [2]bool // to and from the mesh
+	}{
+		{"-A FORWARD -i lan -j DROP", "lan", [2]bool{true, false}},
+		{"-A FORWARD -o lan -j DROP", "lan", [2]bool{false, true}},
+		{"-A FORWARD -i other -j ACCEPT\n-A FORWARD -j DROP", "lan", [2]bool{true, true}},
+		{"-A FORWARD ! -i other -j DROP", "lan", [2]bool{true, true}},
+		{"-A FORWARD -i lan+ -j DROP", "lan lan2", [2]bool{true, false}},
+		{"-A FORWARD -i lan -j DROP", "lan lan2", [2]bool{}},
+		{"-A FORWARD -i other -j DROP", "lan", [2]bool{}},
+		{"-A FORWARD -i lan -p udp -j DROP", "lan", [2]bool{}},
+		{"-A FORWARD -i lan -p tcp -j ACCEPT\n-A FORWARD -i lan -j DROP", "lan", [2]bool{}},
+	} {
+		for index, program := range []string{"iptables-legacy-restore", "ip6tables-legacy-restore"} {
+			runProgram(t, program, "*filter\n"+testCase.rules+"\nCOMMIT\n", "--wait")
+			for pointIndex, expected := range testCase.dropsEverything {
+				point := filterPoints[pointIndex]
+				kind := classifyLegacyFirewall(&families[index], point, "mesh0", strings.Fields(testCase.lanNames)...)
+				if (kind == firewallDropsEverything) != expected {
+					t.Errorf("%s with %+v: kind %d at %s", program, testCase, kind, point.checkpoint)
+				}
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, 525, violation)
 }

@@ -22,6 +22,8 @@ type Delivery struct {
 	roleErr  error // see checkInterfaceRoles
 	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
 	ForwardingInterfaces map[rtnl.Family][]string
+	// lanNames lists, by family, the interfaces by which the site's packets arrive and leave.
+	lanNames map[rtnl.Family][]string
 	// UplinksWithoutIPv6Router lists the interfaces of IPv6 uplinks that have no route through a router.
 	UplinksWithoutIPv6Router []string
 }
@@ -62,7 +64,7 @@ func (d *Delivery) CheckSitePrefixes() error {
 
 func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
 	delivery := &Delivery{
-		inventory: inventory, ForwardingInterfaces: make(map[rtnl.Family][]string),
+		inventory: inventory, ForwardingInterfaces: make(map[rtnl.Family][]string), lanNames: make(map[rtnl.Family][]string),
 		isRoutable: make(map[netip.Prefix]bool), isForwarded: make(map[netip.Prefix]bool),
 	}
 	own := newPrefixSet(inventory.listOwnPrefixes())
@@ -98,10 +100,30 @@ func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
 	}
 	for family, names := range delivery.ForwardingInterfaces {
 		slices.Sort(names)
+		delivery.lanNames[family] = h.listInterfacesOnSameSubnets(names)
 		delivery.ForwardingInterfaces[family] = append(names, h.deviceName)
 	}
 	delivery.UplinksWithoutIPv6Router = h.listUplinksWithoutIPv6Router()
 	return delivery
+}
+
+// listInterfacesOnSameSubnets returns names, and the interfaces with an address in one of their subnets, such as that of a VRRP address.
+func (h *hostState) listInterfacesOnSameSubnets(names []string) (related []string) {
+	var subnets []netip.Prefix
+	for _, link := range h.links {
+		if slices.Contains(names, link.Name) {
+			subnets = append(subnets, link.Addresses...)
+		}
+	}
+	isOnSubnet := func(address netip.Prefix) bool {
+		return address.Addr().IsGlobalUnicast() && slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(address.Addr()) })
+	}
+	for _, link := range h.links {
+		if slices.Contains(names, link.Name) || !link.IsLoopback && slices.ContainsFunc(link.Addresses, isOnSubnet) {
+			related = append(related, link.Name)
+		}
+	}
+	return related
 }
 
 func (h *hostState) isWithinLAN(prefix netip.Prefix) bool {

@@ -183,7 +183,7 @@ func (i *Installer) CheckHost(delivery *Delivery) {
 	if i.isGuardFileMissing() {
 		wakeup.Send(i.signal)
 	}
-	status := i.filter.ReadStatus(time.Now(), delivery.ForwardingInterfaces[rtnl.IPv4] != nil, delivery.ForwardingInterfaces[rtnl.IPv6] != nil)
+	status := i.filter.ReadStatus(time.Now(), delivery.lanNames[rtnl.IPv4], delivery.lanNames[rtnl.IPv6])
 	i.handlers.SetProblem(readiness.CauseHostFirewall, status.FirewallErr)
 	if checker := i.ruleChecker.Load(); checker != nil {
 		i.handlers.SetProblem(readiness.CauseForeignRule, checker.checkRules(status.IsDiscarding))
