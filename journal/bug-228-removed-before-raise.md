@@ -9,4 +9,5 @@
 **Fix.** `feature-level raise` adds a `guard` operation with the prefixes in the history that no route covers.
 It cannot list one that the history no longer has, or whose removal commits while the command runs. A client of the API must add the operation itself.
 
-**Tests.** `TestRaiseListsPrefixesThatWereRemovedEarlier`. Seen to fail with the fix disabled. The original reproduction passes on real processes.
+**Tests.** `TestRaiseListsPrefixesThatWereRemovedEarlier`. Seen to fail with the fix disabled. `TestNoCleartextForAPrefixThatWasRemovedBeforeTheRaise` saw real packets of each IP version without the fix.
+The original reproduction passes on real processes.

@@ -11,4 +11,5 @@ A former LAN that only a default route made an uplink is released when the carri
 
 **Cost.** Such a LAN is cut off while the carrier's routes are missing. If they were missing at the first start, or the LAN has a summary that covers an endpoint, it needs `forwarder.cleartext_routes`.
 
-**Test.** `TestInterfacesOfAPortOnALoopbackAddress` failed without the fix. The script passes.
+**Test.** `TestInterfacesOfAPortOnALoopbackAddress` failed without the fix. So did the case "routes for both sites" of `TestNoCleartextThroughTheCarrierOfAPortOnALoopbackAddress`,
+with real packets of each IP version. The script passes.

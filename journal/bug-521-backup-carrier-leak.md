@@ -8,4 +8,5 @@
 
 **Fix.** Only the best route of a prefix shows a LAN, and every kind of loopback port counts default routes.
 
-**Test.** `TestBackupCarrierOfALoopbackPortIsAnUplink` failed without the fix. The script passes. No tester has seen the fix.
+**Tests.** `TestBackupCarrierOfALoopbackPortIsAnUplink` failed without the fix. So did `TestNoCleartextThroughTheBackupCarrierOfAPortOnALoopbackAddress`, with about 50 real packets of each IP version.
+The script passes. The cost is [bug 532](bug-532-second-transit-link.md).

@@ -55,7 +55,7 @@ A gateway applied and reported a version first, and guarded its prefixes afterwa
 | **Guard the prefixes on the executor, before the version is stored** | Chosen. An edit that changes prefixes takes one pass longer; others do not wait |
 
 The wrong guess found two smaller leaks. The exception permitted any interface but a known uplink, and the host's own packets on any, so `ping -I isp` left, as would
-a route on a new interface. It now names the interfaces of its routes.
+a route on a new interface. It now names the interfaces of its routes. With a5dadaf the test sees both leaks, for IPv4 and for IPv6.
 
 ## The package under a live systemd
 

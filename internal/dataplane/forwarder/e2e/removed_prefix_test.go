@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
 )
 
 // rebootWithoutData leaves the site as after a boot with an emptied data directory, before its gateway starts.
@@ -61,4 +63,22 @@ func TestRemovedPrefixesStayGuardedUntilReleased(t *testing.T) {
 	}
 	m.submitEdit(m.server, "prefix release 172.16.0.0/24")
 	waitUntil(t, "packets for the released prefix on the default route", func() bool { return m.readCleartextCount() > 0 })
+}
+
+func TestNoCleartextForAPrefixThatWasRemovedBeforeTheRaise(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{featureLevel: config.PreviousFeatureLevel})
+	m.startDaemons()
+	m.addLaterPrefixes()
+	m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64 --allow removed-prefixes")
+	m.submitEdit(m.server, "feature-level raise 4")
+	// A replacement of the machine has no guard file.
+	_ = m.client.daemon.stopWithSignal(os.Kill)
+	m.client.gateway.runScript("rm -r %q/data-guard", m.client.directory)
+	m.rebootWithoutData(m.client)
+	m.startDaemon(m.client)
+	m.waitForStatus(m.client, "Configuration:  version 4")
+	m.countCleartext()
+	m.client.host.startStreams(laterIPv4, laterIPv6)
+	m.checkNoCleartext("after catching up")
 }
