@@ -5,7 +5,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
 // A wildcard port without an interface takes any default route. If that route's interface has an address of the site, it is either
@@ -19,12 +21,16 @@ func isWildcardPort(binding uplink.Binding) bool {
 
 // isInferredUplink reports whether link counts as an uplink of a wildcard or loopback port, although the settings do not show it to be one.
 func (h *hostState) isInferredUplink(link uplink.Link) bool {
-	isSelecting := func(binding uplink.Binding) bool {
+	return h.isUplink[link.Index] && (slices.ContainsFunc(h.bindings, isWildcardPort) || h.loopbackPorts != nil) &&
+		!h.isBoundLink(link) && h.cleartextPrefixes[link.Name] == nil
+}
+
+// isBoundLink reports whether a binding names link or one of its addresses.
+func (h *hostState) isBoundLink(link uplink.Link) bool {
+	return slices.ContainsFunc(h.bindings, func(binding uplink.Binding) bool {
 		_, isSelected := binding.SelectLink([]uplink.Link{link})
 		return isSelected
-	}
-	return h.isUplink[link.Index] && (slices.ContainsFunc(h.bindings, isWildcardPort) || h.loopbackPorts != nil) &&
-		!slices.ContainsFunc(h.bindings, isSelecting) && h.cleartextPrefixes[link.Name] == nil
+	})
 }
 
 func (h *hostState) isAmbiguousAddress(link uplink.Link, address netip.Addr, own prefixSet) bool {
@@ -38,9 +44,9 @@ func (h *hostState) listRetainedLANs(own prefixSet) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(h.previous.LANInterfaces), func(name string) bool {
-		link, _ := uplink.Binding{Interface: name}.SelectLink(h.links)
-		if h.loopbackPorts != nil {
-			return h.hasEndpointRoute[link.Index]
+		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
+		if h.tracksTransitLinks {
+			return exists && (h.hasEndpointRoute[link.Index] || h.isBoundLink(link))
 		}
 		if !slices.ContainsFunc(h.bindings, isWildcardPort) {
 			return true
@@ -52,18 +58,62 @@ func (h *hostState) listRetainedLANs(own prefixSet) []string {
 	})
 }
 
-// leadsToSite reports whether link has an address of the site or, beside a loopback port, the best route to a part of its prefixes.
-func (h *hostState) leadsToSite(link uplink.Link, own prefixSet) bool {
-	return h.hasSiteAddress(link.Index, own) || h.loopbackPorts != nil && h.hasSiteRoute(link, own)
+// markFormerLANs keeps a former LAN from being exempt while it does not lead to the site, because a carrier can have passed for a LAN.
+// A default route then makes it an uplink. It stays among the LANs, so it is released when it leads to the site again.
+func (h *hostState) markFormerLANs() {
+	if h.previous == nil || !h.tracksTransitLinks {
+		return
+	}
+	own := newPrefixSet(h.previous.Inventory.listOwnPrefixes())
+	countsDefaultRoutes := h.loopbackPorts != nil || h.isAddressMissing
+	for _, link := range h.links {
+		if !slices.Contains(h.previous.LANInterfaces, link.Name) || h.hasSiteAddress(link.Index, own) {
+			continue
+		}
+		isCandidate := slices.Contains(h.previous.Underlay.Interfaces, link.Name) || countsDefaultRoutes && h.hasDefaultRoute(link)
+		if isCandidate && !h.hasSiteRoute(link, own) && !h.hasSummaryRoute(link, own) {
+			h.isUplink[link.Index] = true
+		}
+	}
 }
 
-func (h *hostState) hasSiteRoute(link uplink.Link, own prefixSet) bool {
+func (h *hostState) hasDefaultRoute(link uplink.Link) bool {
 	for prefix, route := range h.bestRoutes {
-		if len(route.NextHops) > 0 && route.NextHops[0].LinkIndex == link.Index && own.hasSpecificCover(prefix) {
+		if config.IsDefaultRoute(prefix) && (usesLink(route.NextHops, link) || usesLink(h.backupNextHops[prefix], link)) {
 			return true
 		}
 	}
 	return false
+}
+
+// leadsToSite reports whether link has an address of the site or, as a transit link, the best route to a part of its prefixes.
+// While an uplink's address is missing, such a route may be from that uplink's new interface.
+func (h *hostState) leadsToSite(link uplink.Link, own prefixSet) bool {
+	acceptsRoute := h.loopbackPorts != nil || h.tracksTransitLinks && !h.isAddressMissing
+	return h.hasSiteAddress(link.Index, own) || acceptsRoute && h.hasSiteRoute(link, own)
+}
+
+func (h *hostState) hasSiteRoute(link uplink.Link, own prefixSet) bool {
+	for prefix, route := range h.bestRoutes {
+		if usesLink(route.NextHops, link) && own.hasSpecificCover(prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSummaryRoute reports whether link has the longest route that contains one of the site's prefixes, other than a default route.
+func (h *hostState) hasSummaryRoute(link uplink.Link, own prefixSet) bool {
+	for prefix := range own.members {
+		if route, _ := h.findCoveringRoute(prefix, own); usesLink(route.NextHops, link) && !config.IsDefaultRoute(route.Prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+func usesLink(nextHops []rtnl.NextHop, link uplink.Link) bool {
+	return slices.ContainsFunc(nextHops, func(nextHop rtnl.NextHop) bool { return nextHop.LinkIndex == link.Index })
 }
 
 // checkInterfaceRoles returns an error for the first ambiguous interface.

@@ -49,7 +49,7 @@ type Guard struct {
 	SharedEndpoints []netip.Prefix `json:"shared_endpoints,omitempty"`
 	// SharedResolvers lists the addresses within those that have a host route through an uplink, as DHCP clients give a carrier's resolvers.
 	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
-	// LANInterfaces are those that have an address of the site and are no uplink, and those of listRetainedLANs.
+	// LANInterfaces are those that lead to the site and are no uplink, and those of listRetainedLANs.
 	LANInterfaces []string `json:"lan_interfaces,omitempty"`
 	// LoopbackAddresses are those of the loopback ports, which stay such ports while no interface has their address.
 	LoopbackAddresses []netip.Addr `json:"loopback_addresses,omitempty"`

@@ -35,6 +35,8 @@ type hostState struct {
 	loopbackPorts []int
 	// isAddressMissing is set if no interface has the address of a binding, which may be a loopback address.
 	isAddressMissing bool
+	// tracksTransitLinks is set if a missing or a loopback address is what can make uplinks of the interfaces with a default route.
+	tracksTransitLinks bool
 	// hasEndpointRoute holds, by interface index, whether those reach a peer by a route other than a default route.
 	hasEndpointRoute map[int]bool
 	hasIPv6Router    map[int]bool // by interface index
@@ -80,7 +82,8 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 		host.addRoute(route, isCandidate)
 	}
 	host.markPreferredUplinks()
-	host.markEndpointRoutes()
+	host.markEndpointRoutes(isLAN)
+	host.markFormerLANs()
 	return host
 }
 
@@ -102,6 +105,8 @@ func (h *hostState) resolveBindings(mainRoutes []rtnl.Route, isLAN map[int]bool)
 			unboundPortCount++
 		}
 	}
+	isAddressPort := func(binding uplink.Binding) bool { return binding.Interface == "" && binding.DependsOnLinks() }
+	h.tracksTransitLinks = hasLoopbackPort || unboundPortCount == 0 && slices.ContainsFunc(h.bindings, isAddressPort)
 	h.retainedUplinks = h.listRetainedUplinks(!h.isAddressMissing && !h.isCatchingUp)
 	isCandidate = make(map[int]bool)
 	mayUseLAN := unboundPortCount > 0 && h.countUnboundUplinks(mainRoutes) < unboundPortCount
@@ -170,7 +175,7 @@ func (h *hostState) listRetainedUplinks(mayRelease bool) []string {
 	own := newPrefixSet(h.previous.Inventory.listOwnPrefixes())
 	return slices.DeleteFunc(slices.Clone(h.previous.Underlay.Interfaces), func(name string) bool {
 		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
-		isLAN := h.hasSiteAddress(link.Index, own) || h.loopbackPorts != nil && slices.Contains(h.previous.LANInterfaces, name)
+		isLAN := h.hasSiteAddress(link.Index, own) || h.tracksTransitLinks && slices.Contains(h.previous.LANInterfaces, name)
 		return mayRelease && exists && isLAN && h.cleartextPrefixes[name] == nil
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
-// listLoopbackPorts returns the indexes of the bindings without an interface whose address is on lo, or alone on an interface without routes.
-// One whose address is missing is included if it was before.
+// listLoopbackPorts returns the indexes of the bindings without an interface whose address is on lo, on a dummy interface,
+// or alone on one without routes. One whose address is missing is included if it was before.
 func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 	for index, binding := range h.bindings {
 		link, hasLink := binding.SelectLink(h.links)
@@ -19,10 +19,10 @@ func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 		address := newHostPrefix(binding.Address.Addr())
 		leavesByLink := func(route rtnl.Route) bool {
 			return rtnl.GetFamily(route.Prefix) == rtnl.GetFamily(address) && route.Prefix != address && !route.Prefix.Addr().IsLinkLocalUnicast() &&
-				slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return nextHop.LinkIndex == link.Index })
+				usesLink(route.NextHops, link)
 		}
 		wasLoopback := !hasLink && h.previous != nil && slices.Contains(h.previous.LoopbackAddresses, binding.Address.Addr())
-		if wasLoopback || link.IsLoopback || slices.Contains(link.Addresses, address) && !slices.ContainsFunc(mainRoutes, leavesByLink) {
+		if wasLoopback || link.IsLoopback || link.IsDummy || slices.Contains(link.Addresses, address) && !slices.ContainsFunc(mainRoutes, leavesByLink) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -31,7 +31,8 @@ func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 
 // markEndpointRoutes marks the interfaces by which the loopbackPorts reach their peers, whatever their addresses and other routes.
 // A peer that only a known LAN's default route leads to is absent, if another interface leads to others.
-func (h *hostState) markEndpointRoutes() {
+// A backup of such a route counts too, unless it uses a LAN.
+func (h *hostState) markEndpointRoutes(isLAN map[int]bool) {
 	for _, index := range h.loopbackPorts {
 		var defaultLANs []int
 		hasCarrierRoute := false
@@ -40,6 +41,11 @@ func (h *hostState) markEndpointRoutes() {
 				continue
 			}
 			route := h.lookupRoute(endpoint)
+			for _, nextHop := range h.backupNextHops[route.Prefix] {
+				if !isLAN[nextHop.LinkIndex] {
+					h.isUplink[nextHop.LinkIndex] = true
+				}
+			}
 			for _, nextHop := range route.NextHops {
 				if config.IsDefaultRoute(route.Prefix) && h.isKnownLAN(h.linkByIndex[nextHop.LinkIndex]) {
 					defaultLANs = append(defaultLANs, nextHop.LinkIndex)

@@ -22,6 +22,7 @@ type Link struct {
 	Group      uint32
 	IsUp       bool // administratively up, with a carrier
 	IsLoopback bool
+	IsDummy    bool           // a dummy interface or a bridge without ports, which holds addresses but carries no packet
 	Addresses  []netip.Prefix // each with the length of its subnet
 
 	carrierIndexes []int // for a CarrierPoller
@@ -114,6 +115,7 @@ func ReadLinks() ([]Link, error) {
 		links[index] = Link{
 			Name: attributes.Name, Index: attributes.Index, Group: attributes.Group, Addresses: addressesByLink[attributes.Index],
 			IsUp: attributes.Flags&upFlags == upFlags && stack.hasCarrier(attributes.Index, 0), IsLoopback: attributes.Flags&net.FlagLoopback != 0,
+			IsDummy:        device.Type() == "dummy" || device.Type() == "bridge" && stack.lowerIndexes[attributes.Index] == nil,
 			carrierIndexes: stack.listCarrierIndexes(attributes.Index, 0),
 		}
 	}
