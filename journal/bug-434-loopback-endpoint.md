@@ -7,6 +7,6 @@
 **Cause.** The carrier's interface had neither the uplink's address nor a default route, so it counted as a LAN.
 
 **Fix.** For such a port, the interfaces of the main table's routes to its network's endpoints are uplinks. They stay so when those routes go.
-Only the main table is read: a carrier that has no route there to an endpoint is not found. [Bug 508](bug-508-carrier-announces-the-site.md) says what applies to a LAN among them.
+[Bug 535](bug-535-source-rule-leak.md) added the tables of source rules. [Bug 508](bug-508-carrier-announces-the-site.md) says what applies to a LAN among them.
 
 **Test.** `TestNoCleartextThroughTheCarrierOfAPortOnALoopbackAddress` (IPv4 and IPv6) failed without the fix. The script passes.

@@ -19,6 +19,8 @@ type hostOptions struct {
 	isSitePrefix      func(netip.Prefix) bool   // likewise
 	// listPeerEndpoints returns those that the uplink with a binding's index can reach. It is nil without a configuration.
 	listPeerEndpoints func(bindingIndex int) []netip.Addr
+	// sourceTables holds the result of readSourceTables for each loopback port that has one, by the binding's index.
+	sourceTables map[int][]routeTable
 	// previous has the interfaces' former roles. It may be nil.
 	previous *Guard
 	// isCatchingUp is set if bindings may lack uplinks, because their configuration is outdated.
@@ -44,7 +46,7 @@ type hostState struct {
 	// retainedUplinks names the uplinks of previous that still count, including interfaces that do not exist now.
 	retainedUplinks []string
 	// bestRoutes holds the route with the lowest metric for each prefix. It omits routes to the device.
-	bestRoutes map[netip.Prefix]rtnl.Route
+	bestRoutes routeTable
 	// backupNextHops holds the next hops of the other routes for those prefixes.
 	backupNextHops map[netip.Prefix][]rtnl.NextHop
 	// installedRoutes are the routes of the main table that have routeProtocol.
@@ -60,6 +62,16 @@ func readHostState(conn *rtnl.Conn, options hostOptions) (*hostState, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.sourceTables = make(map[int][]routeTable)
+	for _, index := range (&hostState{hostOptions: options, links: links}).listLoopbackPorts(routes) {
+		tables, err := readSourceTables(conn, options.bindings[index].Address.Addr())
+		if err != nil {
+			return nil, err
+		}
+		if tables != nil {
+			options.sourceTables[index] = tables
+		}
+	}
 	return newHostState(links, routes, options), nil
 }
 
@@ -67,7 +79,7 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 	host := &hostState{
 		hostOptions: options, links: links, hasIPv6Router: make(map[int]bool), backupNextHops: make(map[netip.Prefix][]rtnl.NextHop),
 		hasEndpointRoute: make(map[int]bool),
-		linkByIndex:      make(map[int]uplink.Link), isUplink: make(map[int]bool), bestRoutes: make(map[netip.Prefix]rtnl.Route),
+		linkByIndex:      make(map[int]uplink.Link), isUplink: make(map[int]bool), bestRoutes: make(routeTable),
 	}
 	for _, link := range links {
 		host.linkByIndex[link.Index] = link

@@ -198,7 +198,7 @@ func (i *Installer) Run(ctx context.Context) {
 		isComplete := i.Reconcile()
 		resumeTime := time.Now().Add(min(idleRatio*time.Since(startTime), maxPause))
 		var retryTimer <-chan time.Time
-		if !isComplete {
+		if !isComplete || i.readsSourceTables() {
 			retryTimer = time.After(max(retryInterval, time.Until(resumeTime)))
 		}
 		select {
@@ -215,6 +215,12 @@ func (i *Installer) Run(ctx context.Context) {
 		default:
 		}
 	}
+}
+
+// readsSourceTables reports whether the last pass depended on tables whose changes Run does not watch.
+func (i *Installer) readsSourceTables() bool {
+	checker := i.ruleChecker.Load()
+	return checker != nil && len(checker.host.sourceTables) > 0
 }
 
 // pausePasses returns after timeout. A new configuration ends the pause, because its prefixes are not guarded yet.

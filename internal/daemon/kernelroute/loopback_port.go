@@ -1,7 +1,6 @@
 package kernelroute
 
 import (
-	"net/netip"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -31,28 +30,26 @@ func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 
 // markEndpointRoutes marks the interfaces by which the loopbackPorts reach their peers, whatever their addresses and other routes.
 // A peer that only a known LAN's default route leads to is absent, if another interface leads to others.
-// A backup of such a route counts too, unless it uses a LAN.
 func (h *hostState) markEndpointRoutes(isLAN map[int]bool) {
 	for _, index := range h.loopbackPorts {
 		var defaultLANs []int
 		hasCarrierRoute := false
-		for _, endpoint := range h.listPeerEndpoints(index) {
-			if endpoint.Is4() != h.bindings[index].Address.Addr().Is4() {
-				continue
+		for _, route := range h.listEndpointRoutes(index) {
+			for _, nextHop := range route.NextHops {
+				link, exists := h.linkByIndex[nextHop.LinkIndex]
+				switch {
+				case !exists || link.Index == h.device.Index:
+				case config.IsDefaultRoute(route.Prefix) && h.isKnownLAN(link):
+					defaultLANs = append(defaultLANs, link.Index)
+				default:
+					h.isUplink[link.Index], hasCarrierRoute = true, true
+					h.hasEndpointRoute[link.Index] = h.hasEndpointRoute[link.Index] || !config.IsDefaultRoute(route.Prefix)
+				}
 			}
-			route := h.lookupRoute(endpoint)
 			for _, nextHop := range h.backupNextHops[route.Prefix] {
 				if !isLAN[nextHop.LinkIndex] {
 					h.isUplink[nextHop.LinkIndex] = true
 				}
-			}
-			for _, nextHop := range route.NextHops {
-				if config.IsDefaultRoute(route.Prefix) && h.isKnownLAN(h.linkByIndex[nextHop.LinkIndex]) {
-					defaultLANs = append(defaultLANs, nextHop.LinkIndex)
-					continue
-				}
-				h.isUplink[nextHop.LinkIndex], hasCarrierRoute = true, true
-				h.hasEndpointRoute[nextHop.LinkIndex] = h.hasEndpointRoute[nextHop.LinkIndex] || !config.IsDefaultRoute(route.Prefix)
 			}
 		}
 		if !hasCarrierRoute {
@@ -63,6 +60,20 @@ func (h *hostState) markEndpointRoutes(isLAN map[int]bool) {
 	}
 }
 
+// listEndpointRoutes returns the best route to each peer of a loopback port, in the main table and in each of its sourceTables.
+func (h *hostState) listEndpointRoutes(bindingIndex int) (routes []rtnl.Route) {
+	for _, endpoint := range h.listPeerEndpoints(bindingIndex) {
+		if endpoint.Is4() != h.bindings[bindingIndex].Address.Addr().Is4() {
+			continue
+		}
+		routes = append(routes, h.bestRoutes.lookupRoute(endpoint))
+		for _, table := range h.sourceTables[bindingIndex] {
+			routes = append(routes, table.lookupRoute(endpoint))
+		}
+	}
+	return routes
+}
+
 // findLANs returns, by index, the known LANs and the interfaces with the best route into a part of the site's prefixes,
 // such as a transit link to its router.
 func (h *hostState) findLANs(mainRoutes []rtnl.Route) (isLAN map[int]bool) {
@@ -70,13 +81,10 @@ func (h *hostState) findLANs(mainRoutes []rtnl.Route) (isLAN map[int]bool) {
 	for _, link := range h.links {
 		isLAN[link.Index] = h.isKnownLAN(link)
 	}
-	bestRoutes := make(map[netip.Prefix]rtnl.Route)
+	bestRoutes := make(routeTable)
 	for _, route := range mainRoutes {
-		if route.Protocol == routeProtocol || h.isSitePrefix == nil || !h.isSitePrefix(route.Prefix) {
-			continue
-		}
-		if best, exists := bestRoutes[route.Prefix]; !exists || route.Metric < best.Metric {
-			bestRoutes[route.Prefix] = route
+		if route.Protocol != routeProtocol && h.isSitePrefix != nil && h.isSitePrefix(route.Prefix) {
+			bestRoutes.keepBestRoute(route)
 		}
 	}
 	for _, route := range bestRoutes {
@@ -85,14 +93,4 @@ func (h *hostState) findLANs(mainRoutes []rtnl.Route) (isLAN map[int]bool) {
 		}
 	}
 	return isLAN
-}
-
-// lookupRoute returns the longest route that contains address, or the zero value.
-func (h *hostState) lookupRoute(address netip.Addr) rtnl.Route {
-	for length := address.BitLen(); length >= 0; length-- {
-		if route, exists := h.bestRoutes[netip.PrefixFrom(address, length).Masked()]; exists {
-			return route
-		}
-	}
-	return rtnl.Route{}
 }

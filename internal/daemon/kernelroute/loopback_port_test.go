@@ -108,6 +108,19 @@ func TestFormerLANThatLeadsToPeersIsAnUplinkWhileTheLoopbackAddressIsMissing(t *
 	}
 }
 
+func TestLateRouteOfALoopbackPortsSourceTableMakesAnUplink(t *testing.T) {
+	installer, checkDelivery := startLoopbackPort(t, "lo", "route delete default\nrule add priority 100 from 192.0.2.6 table 100\n"+
+		"route add 10.0.3.0/25 via 198.18.6.1\nroute add default via 10.0.6.9 table 101\nrule add priority 101 from 192.0.2.7 table 101")
+	if !installer.readsSourceTables() {
+		t.Error("the installer does not poll the port's empty table")
+	}
+	applySteps(t, installer, "route add default via 198.18.6.1 table 100")
+	checkLookups(t, map[string]string{"10.0.3.2": "device"})
+	if err := checkDelivery(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestBackupCarrierOfALoopbackPortIsAnUplink(t *testing.T) {
 	for _, addressInterface := range []string{"lo", "isp-peer"} {
 		t.Run(addressInterface, func(t *testing.T) {

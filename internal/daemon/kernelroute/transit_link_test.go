@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
@@ -57,6 +59,18 @@ func TestTransitLinkOutlastsAMissingAddress(t *testing.T) {
 	}
 }
 
+func TestTransitLinkOutlastsARestartWithAnOldEndpoint(t *testing.T) {
+	installer, _ := startLoopbackPort(t, "isp", addTransitLinks+addDefaultRoute+addSiteRoute)
+	options := installer.options
+	options.ListBindings = func(*config.Config) []uplink.Binding {
+		return []uplink.Binding{{Address: netip.MustParseAddrPort("192.0.2.7:7470")}}
+	}
+	restarted := newTestInstaller(t, options, installer.input.Load().config)
+	if restarted.Reconcile(); isGuardedAsUplink(restarted, "lan") {
+		t.Error("the transit link is an uplink after the pass with the genesis file's endpoint")
+	}
+}
+
 func TestCarrierOfAMissingAddressIsAnUplink(t *testing.T) {
 	const deleteAddress, addRemoteRoute = "address delete 192.0.2.6/32 dev isp", "route add 10.0.3.0/25 via 192.168.252.2"
 	const addSitePart = "route add 10.0.6.128/25 via 192.168.252.2"
@@ -81,6 +95,12 @@ func TestBackupRouteToThePeersMakesNoUplinkOfALAN(t *testing.T) {
 	if err := checkDelivery(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestBackupCarrierThatHadTheOnlyRouteIntoTheSiteIsAnUplink(t *testing.T) {
+	installer, _ := startLoopbackPort(t, "lo", addTransitLinks+addSecondDefaultRoute+"route add 10.0.6.0/24 via 192.168.252.2 metric 500")
+	applySteps(t, installer, addSiteRoute, "route add 10.0.3.0/25 via 192.168.252.2")
+	checkLookups(t, map[string]string{"10.0.3.2": "device"})
 }
 
 func TestMultipathTransitLinkOutlastsItsNextHop(t *testing.T) {

@@ -20,6 +20,9 @@ func TestNoCleartextThroughTheCarrierOfAPortOnALoopbackAddress(t *testing.T) {
 		"routes for both sites": {
 			"192.0.2.6/32 dev lo", "ip route add 10.0.6.128/25 via 198.18.6.1; ip route add fd00:6:0:0:8000::/65 via 2001:db8:18:6::1",
 		},
+		"source rule": {
+			"192.0.2.6/32 dev lo", "ip route delete 198.18.0.0/16; ip route add default via 198.18.6.1 table 100; ip rule add from 192.0.2.6 table 100",
+		},
 		"subnet on a dummy interface": {"192.0.2.6/29 dev endpoint", "ip route add 192.0.2.0/24 dev endpoint"},
 	} {
 		t.Run(name, func(t *testing.T) {
