@@ -14,7 +14,7 @@ import (
 const maxProbeGap = time.Second
 
 // HasLeftService reports whether site, which owns flows to the local site, has no route
-// to service or has been silent for its failover delay. Replies to those flows then need another of its sites.
+// to service or has been unreachable for its failover delay. Replies to those flows then need another of its sites.
 func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Service) (hasLeft bool) {
 	maxSilence := service.FailoverDelay
 	if !selector.NeedsFastFailover(maxSilence) {
@@ -25,11 +25,12 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 	s.readShard(site, func(shard *Shard) {
 		peer := shard.probes.FindPeer(site)
 		hasLeft = peer.ServiceState(now, service.ID) == mesh.ServiceUnroutable
-		arrivalTime = max(peer.RestartTime(), peer.HandshakeTime()) // A new process has sent no probe yet.
 		for _, monitor := range peer.Monitors() {
 			isInUse = isInUse || monitor.State() == probe.StateAlive && monitor.CarriesFlows()
 			arrivalTime = max(arrivalTime, monitor.LastArrivalTime())
 		}
+		// The probes of a site that receives nothing still arrive. A new process has sent none yet.
+		arrivalTime = max(min(arrivalTime, peer.FindOutageTime()), peer.RestartTime(), peer.HandshakeTime())
 	})
 	if hasLeft || isInUse {
 		return hasLeft

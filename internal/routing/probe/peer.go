@@ -138,6 +138,18 @@ func (p *Peer) ownsFlows() bool {
 // IsReachable reports whether any path to the peer is alive.
 func (p *Peer) IsReachable() bool { return p != nil && p.aliveCount > 0 }
 
+// FindOutageTime returns when the last live path to the peer went down, if that left flows on a path that is down. Otherwise it returns mesh.Never.
+func (p *Peer) FindOutageTime() (outageTime mesh.Time) {
+	isBlocked := func(monitor *Monitor) bool { return monitor.state >= StateDown && monitor.CarriesFlows() }
+	if p.IsReachable() || !slices.ContainsFunc(p.Monitors(), isBlocked) {
+		return mesh.Never
+	}
+	for _, monitor := range p.monitors {
+		outageTime = max(outageTime, monitor.outageStartTime)
+	}
+	return outageTime
+}
+
 // ChangeCount returns how often a path to the peer has changed its state or passed a test that flows may wait for.
 func (p *Peer) ChangeCount() uint32 { return p.changeCount }
 
