@@ -42,6 +42,9 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 			return d.gateway.Shards().HasLeftService(now, site, service)
 		},
+		FindUnhealthyTime: func(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time {
+			return d.gateway.Shards().FindUnhealthyTime(now, site, service)
+		},
 		SelectPath: func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool) {
 			return d.gateway.Shards().SelectWatchedPath(now, now.Add(mesh.MaxMeasurementAge), site)
 		},

@@ -50,3 +50,25 @@ func TestOwnerThatReceivesNothingLeavesItsService(t *testing.T) {
 		}
 	}
 }
+
+func TestUnhealthyOwnerIsReplacedOnlyByAHealthySite(t *testing.T) {
+	t.Parallel()
+	f, owner, backup := newOwnerFixture(t, 3*time.Second)
+	service := f.source.Config().ServiceByName("dc")
+	setStates := func(ownerState, backupState mesh.ServiceState) {
+		owner.SetServiceState(f.Now, service.ID, ownerState)
+		backup.SetServiceState(f.Now, service.ID, backupState)
+	}
+	isReplaced := func() bool { return f.source.Shards().FindUnhealthyTime(f.Now, owner.Site.ID, service) != 0 }
+	for _, state := range []mesh.ServiceState{mesh.ServiceUnhealthy, mesh.ServiceAvailable, mesh.ServiceUnhealthy} {
+		setStates(state, state)
+		f.expectThroughout(5*time.Second, "the stay at one of two sites that are "+state.String(), func() bool { return !isReplaced() })
+	}
+	for _, backupState := range []mesh.ServiceState{mesh.ServiceAvailable, mesh.ServiceStandby} {
+		setStates(mesh.ServiceUnhealthy, backupState)
+		f.waitUntil(3500*time.Millisecond, "the replacement", isReplaced)
+		f.expectThroughout(15*time.Second, "the replacement", isReplaced)
+		setStates(mesh.ServiceDraining, backupState)
+		f.waitUntil(1500*time.Millisecond, "the owner's return", func() bool { return !isReplaced() })
+	}
+}

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -15,6 +16,8 @@ const (
 	ownerCheckInterval = 30 * time.Millisecond
 	// ownerIdleTimeout exceeds the interval between the visits of an entry.
 	ownerIdleTimeout = 5 * sweepInterval
+	// maxHealthReportDelay is how long a site's first packets may precede the report that it is unhealthy.
+	maxHealthReportDelay = 1500 * time.Millisecond
 	// minPinnedFailoverDelay excludes the services that cannot wait the seconds after which a flow to a dead site is refused.
 	minPinnedFailoverDelay = time.Second
 )
@@ -26,8 +29,13 @@ type serviceOwner struct {
 }
 
 type ownerState struct {
-	hasLeft bool // see Options.HasLeftService
+	ownerHealth
 	useTime mesh.Time
+}
+
+type ownerHealth struct {
+	hasLeft       bool      // see Options.HasLeftService
+	unhealthyTime mesh.Time // see Options.FindUnhealthyTime
 }
 
 // isMisrouted reports whether the owned flow of e leads to a site that drops its packets, and no move would correct that.
@@ -84,7 +92,8 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	}
 	state := f.control.owners[owner]
 	state.useTime = now
-	return !state.hasLeft
+	// A site that still carries the host's packets fails its check for another reason, and the hosts of other sites may not know the flow.
+	return !state.hasLeft && (state.unhealthyTime == 0 || e.control.remoteStartTime > state.unhealthyTime.Add(-maxHealthReportDelay))
 }
 
 // pinToInitiator reports whether one of a service's sites has opened the flow of e, which has no binding.
@@ -155,13 +164,22 @@ func (f *Forwarder) checkOwners(now mesh.Time, table *flow.Table) {
 	}
 	f.control.ownerCheckTime = now
 	for owner, state := range f.control.owners {
-		service, hadLeft := f.config.Load().Service(owner.service), state.hasLeft
+		service := f.config.Load().Service(owner.service)
 		if service == nil || now.Sub(state.useTime) >= ownerIdleTimeout {
 			delete(f.control.owners, owner)
-		} else if state.hasLeft = f.options.HasLeftService(now, owner.site, service); state.hasLeft != hadLeft {
+		} else if health := f.readOwnerHealth(now, owner.site, service); health != state.ownerHealth {
+			state.ownerHealth = health
 			f.reviewEntriesOfSite(now, table, owner.site)
 		}
 	}
+}
+
+func (f *Forwarder) readOwnerHealth(now mesh.Time, site mesh.SiteID, service *config.Service) ownerHealth {
+	health := ownerHealth{hasLeft: f.options.HasLeftService(now, site, service)}
+	if !health.hasLeft && f.options.FindUnhealthyTime != nil {
+		health.unhealthyTime = f.options.FindUnhealthyTime(now, site, service)
+	}
+	return health
 }
 
 func (f *Forwarder) reviewEntriesOfSite(now mesh.Time, table *flow.Table, site mesh.SiteID) {

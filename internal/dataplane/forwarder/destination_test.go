@@ -45,6 +45,27 @@ func TestRepliesLeaveAnOwnerThatHasLeftItsService(t *testing.T) {
 	}
 }
 
+func TestRepliesLeaveAnUnhealthyOwnerUnlessItStillCarriesTheFlow(t *testing.T) {
+	m := newTestMesh(t)
+	var unhealthyTime mesh.Time
+	m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
+	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
+	backup := m.addSite(2)
+	m.advanceTime(time.Minute)
+	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+	m.hub.openConnection(m.client, serviceTuple.Reverse())
+	unhealthyTime = m.now
+	m.advanceTime(sweepInterval)
+	m.client.transferPackets(backup, newPacket(serviceTuple, ippacket.FlagACK))
+
+	laterTuple := replacePort(serviceTuple, 2000)
+	m.hub.openConnection(m.client, laterTuple.Reverse())
+	m.client.transferPackets(m.hub, newPacket(laterTuple, ippacket.FlagACK))
+	m.hub.transferPackets(m.client, newPacket(serviceTuple.Reverse(), ippacket.FlagACK))
+	m.advanceTime(2 * sweepInterval)
+	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
+}
+
 func TestPacketsNeverShortenTheLeaseOfAClient(t *testing.T) {
 	m := newTestMesh(t)
 	info, err := m.client.table.Open(m.now, flow.Request{

@@ -62,6 +62,8 @@ type Options struct {
 	IsUpgrade bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
 	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
+	// FindUnhealthyTime returns since when a remote site is unhealthy for service, unlike another, or 0. Advance calls it, unless it is nil.
+	FindUnhealthyTime func(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time
 	// SelectPath returns a live path to site, or has one found for a later call. Advance calls it, unless it is nil.
 	SelectPath func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool)
 	// Wake asks for a call to Advance. It must not block.

@@ -54,6 +54,29 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 	})
 }
 
+// FindUnhealthyTime returns when site reported that it is unhealthy for service, or 0 unless another site has been found healthy since.
+func (s *Set) FindUnhealthyTime(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time {
+	var state mesh.ServiceState
+	s.readShard(site, func(shard *Shard) { state = shard.probes.FindPeer(site).ServiceState(now, service.ID) })
+	if state != mesh.ServiceUnhealthy {
+		return 0
+	}
+	s.Lock()
+	defer s.Unlock()
+	peer := s.prober.FindPeer(site)
+	isReplacement := func(id mesh.SiteID) bool {
+		if id == site || id == s.options.Site || !s.WatchServiceSite(now, now.Add(maxProbeGap), id, service.ID) {
+			return false
+		}
+		other := s.prober.FindPeer(id) // A shared dependency fails the checks of all sites, so an earlier answer does not count.
+		return other.LastRoundTripTime() >= peer.WithdrawalTime() && peer.IsWithdrawalConfirmed(now, service.ID, other)
+	}
+	if peer.ServiceState(now, service.ID) != state || !slices.ContainsFunc(service.Sites, isReplacement) {
+		return 0
+	}
+	return peer.WithdrawalTime()
+}
+
 // WatchServiceSite probes site until endTime, and reports whether it is known to be reachable and healthy for service.
 func (s *Set) WatchServiceSite(now, endTime mesh.Time, site mesh.SiteID, service mesh.ServiceID) bool {
 	s.Lock()

@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
@@ -40,6 +41,16 @@ func (p *Peer) ServiceState(now mesh.Time, service mesh.ServiceID) mesh.ServiceS
 		return mesh.ServiceAvailable
 	}
 	return findServiceState(p.withdrawals, service)
+}
+
+// recoveryGracePeriod is the time within which the sites of a service count as recovering together.
+const recoveryGracePeriod = time.Second
+
+// IsWithdrawalConfirmed reports whether flows may leave the peer for other, which has a better state of service. That resets
+// connections, so the peer must have withdrawn after the recovery of other, or repeated its withdrawal recoveryGracePeriod later.
+func (p *Peer) IsWithdrawalConfirmed(now mesh.Time, service mesh.ServiceID, other *Peer) bool {
+	recoveryTime := other.FindRecoveryTime(service, p.ServiceState(now, service))
+	return recoveryTime < p.WithdrawalTime() || p.StatusSendTime().Sub(recoveryTime) >= recoveryGracePeriod
 }
 
 // FindRecoveryTime returns since when the peer has been known to be reachable, with a state of service that is better than state.

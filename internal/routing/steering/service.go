@@ -2,7 +2,6 @@ package steering
 
 import (
 	"slices"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -93,19 +92,11 @@ func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.S
 	return &s.service
 }
 
-// recoveryGracePeriod is the time within which the sites of a service count as recovering together.
-const recoveryGracePeriod = time.Second
-
-// hasReplacementSite reports whether group can reach a site with a better service state than its own. A move resets
-// connections, so the site of group must have repeated its withdrawal recoveryGracePeriod after the other's recovery.
+// hasReplacementSite reports whether group can reach a site with a better service state than its own.
 func (s *Steering) hasReplacementSite(now mesh.Time, group *flow.Group) bool {
 	peer, service := s.prober.FindPeer(group.Path.Site), group.Destination.Service
 	return slices.ContainsFunc(s.listBetterSites(now, group.Destination, group.Path.Site), func(site mesh.SiteID) bool {
-		if !s.hasPermittedPath(site, group.Policy) {
-			return false
-		}
-		recoveryTime := s.prober.FindPeer(site).FindRecoveryTime(service, peer.ServiceState(now, service))
-		return recoveryTime < peer.WithdrawalTime() || peer.StatusSendTime().Sub(recoveryTime) >= recoveryGracePeriod
+		return s.hasPermittedPath(site, group.Policy) && peer.IsWithdrawalConfirmed(now, service, s.prober.FindPeer(site))
 	})
 }
 
