@@ -109,6 +109,21 @@ func TestValidateRefusesALineCommentInACost(t *testing.T) {
 	expectCommandOutput(t, "policy validate -f "+path, 0, "valid")
 }
 
+func TestFieldWithTwoValuesIsRefused(t *testing.T) {
+	branch := startEditableMesh(t)[5]
+	for _, commandLine := range []string{
+		"policy add a action=deny match.dst_ports=22 match.dst_ports=23",
+		"policy set a match.dst_ports=22 priority=1 Match.Dst_Ports=23",
+		"site add a prefixes=10.1.0.0/24 prefixes=10.2.0.0/24",
+	} {
+		expectOutputWithQuorum(t, branch, commandLine, 1, "has two values")
+	}
+	expectCommandOutput(t, "repair --output unused site/a uplinks.isp.endpoint=192.0.2.1:1 uplinks.ISP.endpoint=192.0.2.2:1", 1, "has two values")
+	if _, err := parseChanges([]string{"match"}, []string{"match={}", "labels.a=1", "labels.A=2", "priority=1", "priority=1"}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestNullListTakesItsDefault(t *testing.T) {
 	path := writeInputFile(t, "policies: [{name: a, transports: null, default_path: ~, sites: null}]")
 	expectCommandOutput(t, "policy validate -f "+path, 0, "valid")

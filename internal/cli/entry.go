@@ -159,5 +159,5 @@ func parseChanges(unsetPaths, assignments []string) ([]fields.Field, error) {
 		}
 		changes = append(changes, change)
 	}
-	return changes, nil
+	return changes, fields.CheckAssignments(changes)
 }

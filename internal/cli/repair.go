@@ -92,6 +92,9 @@ func parseRepairs(arguments []string) ([]config.Operation, error) {
 		if len(operation.Changes) == 0 {
 			return nil, fmt.Errorf("%s/%s has no field to change, expected FIELD=VALUE", operation.Kind, operation.Name)
 		}
+		if err := fields.CheckAssignments(operation.Changes); err != nil {
+			return nil, err
+		}
 	}
 	return operations, nil
 }

@@ -51,6 +51,27 @@ func (f *Field) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// CheckAssignments returns an error if changes assign two values to one field, of which Apply would keep only the last.
+func CheckAssignments(changes []Field) error {
+	valuesByPath := make(map[string]string)
+	for _, change := range changes {
+		path := strings.ToLower(change.Path)
+		if name, key, _ := strings.Cut(change.Path, "."); strings.EqualFold(name, "labels") {
+			path = "labels." + key // Unlike the names of fields and uplinks, a label's key is case-sensitive.
+		}
+		value, isAssigned := valuesByPath[path]
+		switch {
+		case change.Absent:
+		case isAssigned && value != change.Value:
+			return fmt.Errorf("field %q has two values, %q and %q, expected one; separate the elements of a list with commas",
+				change.Path, value, change.Value)
+		default:
+			valuesByPath[path] = change.Value
+		}
+	}
+	return nil
+}
+
 // Index maps paths to the fields that are present.
 type Index map[string]Field
 
