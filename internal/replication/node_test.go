@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"log/slog"
@@ -36,6 +37,8 @@ type node struct {
 	diskError      error   // fails every write to the data directory
 	trafficPeers   []*node // probed in addition to relays and replicas
 	appliedVersion uint64  // the highest on which any process of the node routed
+
+	maxFeatureLevel config.FeatureLevel // that peers see, or 0 for this release's
 }
 
 // process is one run of a gateway. It implements the plane's network, peers, executor and storage.
@@ -230,7 +233,9 @@ func (p *process) SelectControlPath(now mesh.Time, site mesh.SiteID, _ int) (mes
 	return mesh.Path{Site: site}, 2*c.delay + c.addedDelays[p.node] + c.addedDelays[c.nodes[site-1]], hasRoundTrip
 }
 
-func (*process) GetMaxFeatureLevel(mesh.SiteID) config.FeatureLevel { return config.MaxFeatureLevel }
+func (p *process) GetMaxFeatureLevel(site mesh.SiteID) config.FeatureLevel {
+	return cmp.Or(p.node.cluster.nodes[site-1].maxFeatureLevel, config.MaxFeatureLevel)
+}
 
 // ListHeardTunnels yields the tunnel between the first uplinks, which carries all packets.
 func (p *process) ListHeardTunnels(site mesh.SiteID, startTime mesh.Time) iter.Seq2[mesh.Path, netip.AddrPort] {

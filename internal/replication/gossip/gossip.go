@@ -83,6 +83,7 @@ type Gossip struct {
 	errorLog      updateErrorLog
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
+	failedVersion   uint64 // the newest signed version that could not be applied
 	lostVersion     uint64
 	announcement    announcement
 	hasHeardNewSite bool // a site other than the replicas has stated version 1
@@ -130,7 +131,7 @@ func (g *Gossip) CheckUpgrade() error { return g.upgradeError }
 
 // ObservePeerVersion processes the version that a probe from site carried.
 func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
-	if slices.Contains(g.neighbors.upstreamSites, site) {
+	if g.canRelyOnPushes(site, version) {
 		g.neighbors.upstreamProbeTime = now
 	}
 	g.queryReturningReplica(now, site)
@@ -228,6 +229,9 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 		}
 		if err != nil {
 			g.logUpdateError(now, update.Certificate.Version, err)
+			if isVerified {
+				g.pushFailedVersion(now, update.Certificate.Version)
+			}
 		} else {
 			g.activateVersion(now, next)
 		}

@@ -2,8 +2,10 @@ package gossip
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -52,6 +54,15 @@ func (g *Gossip) updateUpstreamSites() {
 	if g.current.config.IsHub(g.options.Site) {
 		g.neighbors.upstreamSites = g.current.config.Replicas()
 	}
+}
+
+// canRelyOnPushes reports whether site, which holds version, is upstream and would pass on the next version.
+// A relay of an earlier release stops without notice when the feature level rises. A replica prevents that rise.
+func (g *Gossip) canRelyOnPushes(site mesh.SiteID, version uint64) bool {
+	if version < g.current.config.Version || !slices.Contains(g.neighbors.upstreamSites, site) {
+		return false
+	}
+	return g.current.config.IsReplica(site) || g.options.Peers.GetMaxFeatureLevel(site) >= config.MaxFeatureLevel
 }
 
 func (g *Gossip) addSubscriber(now mesh.Time, site mesh.SiteID) {

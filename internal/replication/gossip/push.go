@@ -11,7 +11,7 @@ import (
 // pushVersion sends the step from previousVersion to the active version to this gateway's push targets.
 // An update of several packets is only announced, so that a gateway that hears of it from several peers transfers it once.
 func (g *Gossip) pushVersion(now mesh.Time, previousVersion uint64) {
-	targets := slices.AppendSeq(g.listDownstreamPeers(now), maps.Keys(g.neighbors.subscriberExpiry))
+	targets := g.listPushTargets(now)
 	if len(targets) == 0 {
 		return
 	}
@@ -19,10 +19,27 @@ func (g *Gossip) pushVersion(now mesh.Time, previousVersion uint64) {
 	if message == nil || len(message) > wire.MaxSinglePacketMessageSize {
 		message = wire.EncodeConfigMessage(&wire.VersionReport{Version: g.current.config.Version})
 	}
-	slices.Sort(targets)
-	for _, site := range slices.Compact(targets) {
+	for _, site := range targets {
 		g.options.Network.SendReliable(now, site, message)
 	}
+}
+
+// pushFailedVersion announces, once, a signed version that this gateway could not apply. Its push targets then seek another source.
+func (g *Gossip) pushFailedVersion(now mesh.Time, version uint64) {
+	if version <= g.failedVersion {
+		return
+	}
+	g.failedVersion = version
+	message := wire.EncodeConfigMessage(&wire.VersionReport{Version: version})
+	for _, site := range g.listPushTargets(now) {
+		g.options.Network.SendReliable(now, site, message)
+	}
+}
+
+func (g *Gossip) listPushTargets(now mesh.Time) []mesh.SiteID {
+	targets := slices.AppendSeq(g.listDownstreamPeers(now), maps.Keys(g.neighbors.subscriberExpiry))
+	slices.Sort(targets)
+	return slices.Compact(targets)
 }
 
 // listDownstreamPeers returns the live peers that follow this gateway in the push tree. A replica
