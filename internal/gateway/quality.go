@@ -174,7 +174,7 @@ func (g *Gateway) ListAlternatives(now mesh.Time, path mesh.Path, flowPolicy *po
 	return alternatives
 }
 
-// IsUnusable reports whether the uplink is down, or every path on it is.
+// IsUnusable reports whether the uplink is down, or no path on it answers.
 func (u *UplinkStatus) IsUnusable() bool {
-	return u.IsDown || u.PathCount > 0 && u.FailedPathCount == u.PathCount
+	return u.IsDown || u.PathCount > 0 && (u.IsIsolated || u.FailedPathCount == u.PathCount)
 }

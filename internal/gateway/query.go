@@ -51,22 +51,30 @@ func (g *Gateway) recordServiceState(service mesh.ServiceID, state mesh.ServiceS
 	}
 }
 
-// FindCoreProblem returns the readiness cause that the core itself knows of, or "". status must be current.
-func (g *Gateway) FindCoreProblem(now mesh.Time, status *Status) (cause, message string) {
-	switch {
-	case g.Config().Site(g.site) == nil:
-		return "revoked", "the site has been revoked"
-	case g.plane.CheckDisk() != nil:
-		return "disk", g.plane.CheckDisk().Error()
-	case g.plane.State() == replication.StateCatchingUp:
-		return "catching_up", g.plane.DescribeWait()
-	case status.PeerCount == 0 || status.ReachablePeerCount > 0:
-		return "", ""
+// Problem is a reason why the gateway is not ready.
+type Problem struct {
+	Cause, Message string
+}
+
+// ListCoreProblems returns the readiness causes that the core itself knows of. status must be current.
+func (g *Gateway) ListCoreProblems(now mesh.Time, status *Status) (problems []Problem) {
+	if g.Config().Site(g.site) == nil {
+		return []Problem{{"revoked", "the site has been revoked"}}
 	}
-	if mismatch := g.transport.DescribeVersionMismatch(now); mismatch != "" {
-		return "no_peer", "no peer is reachable: " + mismatch
+	if err := g.plane.CheckDisk(); err != nil {
+		problems = append(problems, Problem{"disk", err.Error()})
 	}
-	return "no_peer", "no peer is reachable"
+	if g.plane.State() == replication.StateCatchingUp {
+		problems = append(problems, Problem{"catching_up", g.plane.DescribeWait()})
+	}
+	if status.PeerCount > 0 && status.ReachablePeerCount == 0 {
+		message := "no peer is reachable"
+		if mismatch := g.transport.DescribeVersionMismatch(now); mismatch != "" {
+			message += ": " + mismatch
+		}
+		problems = append(problems, Problem{"no_peer", message})
+	}
+	return problems
 }
 
 func (s querySource) BuildReport(now mesh.Time) fleet.Report {
@@ -78,8 +86,8 @@ func (s querySource) BuildReport(now mesh.Time) fleet.Report {
 	if s.listProblems != nil {
 		report.Problems = s.listProblems()
 	}
-	if cause, _ := s.FindCoreProblem(now, &status); cause != "" {
-		report.Problems = append(report.Problems, cause)
+	for _, problem := range s.ListCoreProblems(now, &status) {
+		report.Problems = append(report.Problems, problem.Cause)
 	}
 	if !s.IsCatchingUp() {
 		report.Software.Version = s.Config().Version

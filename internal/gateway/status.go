@@ -17,6 +17,9 @@ import (
 // relayIdleTimeout spans several probes of a path in use. A relay sees those, but not the flows.
 const relayIdleTimeout = 3 * time.Second
 
+// firstAnswerTimeout spans a handshake and a probe on the slowest path that can carry flows.
+const firstAnswerTimeout = 4 * time.Second
+
 // Status summarizes a gateway.
 type Status struct {
 	Site     *config.Site
@@ -30,6 +33,7 @@ type Status struct {
 // UplinkStatus summarizes a local uplink.
 type UplinkStatus struct {
 	IsDown, IsDrained bool
+	IsIsolated        bool       // no peer answers on any uplink. Paths to a peer without a session stay in probe.StateUnknown
 	IsRelaying        bool       // other sites have used a path through it within relayIdleTimeout
 	Rate              units.Rate // of the owned and the inbound flows
 	PathCounts
@@ -77,6 +81,9 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 		if peer.IsReachable() {
 			status.ReachablePeerCount++
 		}
+	}
+	for index := range status.Uplinks {
+		status.Uplinks[index].IsIsolated = status.ReachablePeerCount == 0 && status.Uptime >= firstAnswerTimeout
 	}
 	return status
 }

@@ -128,14 +128,14 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 // listProblems adds the core's present state to the problems that the daemon tracks.
 func (s *StatusService) listProblems(now mesh.Time, g *gateway.Gateway, status gateway.Status) []readiness.Problem {
 	problems := s.host.Problems.ListProblems()
-	switch cause, message := g.FindCoreProblem(now, &status); readiness.Cause(cause) {
-	case "":
-		return problems
-	case readiness.CauseRevoked:
-		return []readiness.Problem{{Cause: readiness.CauseRevoked, Message: message}}
-	default:
-		return append(problems, readiness.Problem{Cause: readiness.Cause(cause), Message: message})
+	for _, coreProblem := range g.ListCoreProblems(now, &status) {
+		problem := readiness.Problem{Cause: readiness.Cause(coreProblem.Cause), Message: coreProblem.Message}
+		if problem.Cause == readiness.CauseRevoked {
+			return []readiness.Problem{problem}
+		}
+		problems = append(problems, problem)
 	}
+	return problems
 }
 
 func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket SocketState) *pathmeshv1.UplinkStatus {
