@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -87,4 +91,34 @@ func TestHistoryExplainsAFlowAfterARestart(t *testing.T) {
 	} {
 		expectCommandOutput(t, commandLine, 1, pattern)
 	}
+}
+
+func TestHistoryOfARemovedUplinkKeepsItsIndex(t *testing.T) {
+	gateway := startEditableMesh(t)[5]
+	t.Setenv(socketVariable, gateway.Settings.APISocket)
+	editUplinks := func(arguments string) {
+		version := expectOutputWithQuorum(t, gateway, "site set site-6 --allow all "+arguments, 0, `is version (\d+)`)[1]
+		daemontest.WaitUntil(t, "version "+version+" applies", func() bool { return fmt.Sprint(gateway.GetStatus().Version) == version })
+	}
+	addUplink := func(name string) {
+		editUplinks(strings.ReplaceAll("uplinks.NAME.carrier=isp uplinks.NAME.capacity=1Gbit uplinks.NAME.nat=true", "NAME", name))
+	}
+	const drainPattern = `uplink_drained +(\S+)`
+	for count := len(gateway.GetStatus().Uplinks); count < mesh.MaxUplinks-1; count++ {
+		addUplink(fmt.Sprint("spare", count))
+	}
+	addUplink("dsl")
+	expectCommandOutput(t, "uplink drain dsl", 0, "dsl")
+	daemontest.WaitUntil(t, "the history has the drain", func() bool {
+		_, output := executeAtGateway(t, gateway, "history")
+		return strings.Contains(output, "uplink_drained")
+	})
+	editUplinks("--unset uplinks.dsl")
+	expectCommandOutput(t, "history", 0, `uplink_drained +#3`)
+	addUplink("fiber")
+	var violation error
+	if name := expectCommandOutput(t, "history", 0, drainPattern)[1]; name == "fiber" {
+		violation = errors.New("history names fiber for the drain of dsl, expected dsl or #3")
+	}
+	knownbug.ExpectFailure(t, 553, violation)
 }

@@ -25,7 +25,7 @@ func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
 	case gateway.EventVersionApplied:
 		message.Detail, message.Summary = &pathmeshv1.Event_Version{Version: event.Version}, fmt.Sprint("version ", event.Version)
 	case gateway.EventUplinkDown, gateway.EventUplinkUp, history.EventUplinkDrained, history.EventUplinkUndrained:
-		_, name := e.getUplinkNames(e.localSite, event.Uplink)
+		name := e.getLocalUplinkName(event.Uplink)
 		message.Detail, message.Summary = &pathmeshv1.Event_Uplink{Uplink: name}, name
 	case gateway.EventPathDown, gateway.EventPathFailed, gateway.EventPathRecovered:
 		path := e.encodePath(event.Path)

@@ -9,6 +9,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/server/history"
 )
 
@@ -83,6 +84,13 @@ func (e encoder) getPolicyName(id policy.ID) string {
 	return fmt.Sprint("#", id)
 }
 
+func (e encoder) getLocalUplinkName(index mesh.UplinkIndex) string {
+	if _, name := e.getUplinkNames(e.localSite, index); name != "" {
+		return name
+	}
+	return fmt.Sprint("#", index)
+}
+
 func (e encoder) encodeStay(stay *history.Stay) *pathmeshv1.Stay {
 	return &pathmeshv1.Stay{
 		Period: encodePeriod(stay.Period), Path: e.encodePath(stay.Usage.Path.Path()), Policy: e.getPolicyName(stay.Usage.Policy),
@@ -130,12 +138,9 @@ func (e encoder) encodeRecordedEvent(timed history.Timed[history.EventRecord]) *
 }
 
 func (e encoder) encodeUplinkHistory(row *history.UplinkRow) *pathmeshv1.UplinkHistory {
-	_, name := e.getUplinkNames(e.localSite, row.Uplink)
-	if name == "" {
-		name = fmt.Sprint("#", row.Uplink)
-	}
 	return &pathmeshv1.UplinkHistory{
-		Uplink: name, Period: encodePeriod(row.Period), Quality: encodeSummary(&row.Summary), PeakFlowRateBps: uint64(row.PeakRate),
+		Uplink: e.getLocalUplinkName(row.Uplink), Period: encodePeriod(row.Period), Quality: encodeSummary(&row.Summary),
+		PeakFlowRateBps: uint64(row.PeakRate),
 	}
 }
 
