@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -179,4 +180,24 @@ func TestPullPrefersReachablePeer(t *testing.T) {
 	c.partitionOneWay(side)
 	startNodes(side[0])
 	side[0].waitForState(2500*time.Millisecond, replication.StateConfirmed, 2)
+}
+
+func TestOriginalGenesisFileAfterAnExportIsRefusedWithTheRemedy(t *testing.T) {
+	c := newCluster(t, 7)
+	n := c.nodes[6]
+	killNodes(n)
+	c.branch().commitEdits(1)
+	c.runFor(4 * time.Second)
+	export := c.branch().plane.Config()
+	n.genesis = export
+	startNodes(n)
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(3 * time.Second)
+	killNodes(n)
+	n.genesis = c.genesis
+	checkError(t, n.startProcess(), "builds on version 2, but genesis_file has version 1")
+	for _, n.genesis = range []*config.Config{export, c.branch().plane.Config()} {
+		startNodes(n)
+		n.waitForState(0, replication.StateConfirmed, 3)
+	}
 }

@@ -18,6 +18,8 @@ const (
 	maxLoggedBytes     = 4 << 20
 )
 
+var errOlderGenesis = errors.New("install the exported genesis file that this gateway ran with, or a new one from 'pathmesh export-genesis'")
+
 // versionLog stores the active version. After openVersionLog, only executor jobs access it.
 type versionLog struct {
 	storage     store.Storage
@@ -44,6 +46,9 @@ func openVersionLog(storage store.Storage, genesis *config.Config) (*versionLog,
 		current, err = disk.replayRecord(current, record)
 		if errors.Is(err, config.ErrUnsupportedLevel) {
 			return nil, nil, fmt.Errorf("a newer release wrote %s: %w", LogName, err)
+		}
+		if errors.Is(err, errOlderGenesis) {
+			return nil, nil, err
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s, record %d: %w: the data directory does not belong to this genesis file", LogName, index+1, err)
@@ -85,6 +90,9 @@ func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*ce
 		return nil, fmt.Errorf("version %d has other contents", current.config.Version)
 	case update.Certificate.Version <= current.config.Version:
 		return l.keepCertificates(current, update), nil // the genesis file is an export of this version or a later one
+	case !isApplicable(update, current.config.Version):
+		return nil, fmt.Errorf("%s builds on version %d, but genesis_file has version %d: %w",
+			LogName, update.Certificate.Version-uint64(len(update.Edits)), l.genesis.Version, errOlderGenesis)
 	case len(update.Snapshot) > 0:
 		l.baseVersion = update.Certificate.Version
 	default:
