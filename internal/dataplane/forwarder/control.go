@@ -78,6 +78,7 @@ type entryControl struct {
 	adoptedFlowID     flow.ID     // see adoptFlow
 	serviceSite       mesh.SiteID // see initiatorRecord
 	pinnedSite        mesh.SiteID // see pinToInitiator
+	resumedSite       mesh.SiteID // of the flow's record, until the bindings have returned; see preferResumedSite
 	abandonedSite     mesh.SiteID // has bound the tuple and cannot deliver its packets, or 0
 }
 
@@ -169,6 +170,7 @@ func (f *Forwarder) followSenders(now mesh.Time, table *flow.Table) {
 			if sender == e.control.abandonedSite {
 				e.control.remoteStartTime = now
 			}
+			e.control.resumedSite = 0
 			table.PreferSender(e.key.FiveTuple(), sender)
 			f.copyDecision(now, table, e)
 		}
@@ -184,6 +186,11 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	f.closePreviousConnection(now, table, e)
 	wasUnbound := f.restoreUnboundInitiator(e)
 	f.restoreServiceSite(e)
+	if wasUnbound && e.path.Site == 0 {
+		if site, isRequired := f.findSessionSite(e); isRequired {
+			e.control.resumedSite = site
+		}
+	}
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	f.recordNewEntry(now, e)
@@ -283,6 +290,7 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case f.awaitOrigin(now, e):
 	case e.isDenied:
 		f.setPaths(e, mesh.Decision{})
+	case e.awaitsResumedSite(current): // Its packets keep their path, or wait.
 	case current == nil && e.path != mesh.Path{}:
 		if !f.rerouteEntry(now, table, e) {
 			f.recordUnboundInitiator(now, e)

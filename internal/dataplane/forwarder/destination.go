@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -96,21 +97,47 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	return !state.hasLeft && (state.unhealthyTime == 0 || e.control.remoteStartTime > state.unhealthyTime.Add(-maxHealthReportDelay))
 }
 
+// findSessionSite returns the site of a service whose hosts know the flow of e, if one of its sites opened that flow, or 0.
+// isRequired is false if that service has a fast failover.
+func (f *Forwarder) findSessionSite(e *entry) (site mesh.SiteID, isRequired bool) {
+	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
+	site = cmp.Or(e.control.serviceSite, e.initiator)
+	if !e.isOriginKnown || e.initiator == f.options.Site || !isSharedAddress(active, reverse) || !active.OwnsAddress(site, reverse.Source.Addr()) {
+		return 0, false
+	}
+	destination, _ := active.LookupDestination(reverse.Source.Addr())
+	return site, active.Service(destination.Service).FailoverDelay >= minPinnedFailoverDelay
+}
+
 // pinToInitiator reports whether one of a service's sites has opened the flow of e, which has no binding.
 // The hosts of another site would not know it, so its reply flow then leads to that site. For a fast failover, that site is only preferred.
 func (f *Forwarder) pinToInitiator(e *entry) bool {
-	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
-	if !e.isOriginKnown || e.initiator == f.options.Site ||
-		!isSharedAddress(active, reverse) || !active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
+	site, isRequired := f.findSessionSite(e)
+	if isRequired {
+		e.control.pinnedSite = site
+	} else if site != 0 {
+		e.control.serviceSite = site
+	}
+	return isRequired
+}
+
+// preferResumedSite makes e follow the binding of its resumedSite, and reports whether the wait for that has just ended.
+// After a restart, a site that the flow has left may send its own binding before or after that one.
+func (f *Forwarder) preferResumedSite(now mesh.Time, table *flow.Table, e *entry) (hasEnded bool) {
+	if e.control.resumedSite == 0 {
 		return false
 	}
-	destination, _ := active.LookupDestination(reverse.Source.Addr())
-	if active.Service(destination.Service).FailoverDelay < minPinnedFailoverDelay {
-		e.control.serviceSite = e.initiator
-		return false
+	table.PreferSender(e.key.FiveTuple(), e.control.resumedSite)
+	if hasEnded = now.Sub(f.control.openTime) >= bindingTimeout; hasEnded {
+		e.control.resumedSite = 0
 	}
-	e.control.pinnedSite = e.initiator
-	return true
+	return hasEnded
+}
+
+// awaitsResumedSite reports whether current is the binding of another site than the resumedSite of e.
+func (e *entry) awaitsResumedSite(current *flow.Flow) bool {
+	site := e.control.resumedSite
+	return site != 0 && current != nil && current.Info().Inbound && current.Info().Decision.Path.Site != site
 }
 
 // hasLeftService is false while the local site is cut off, unless the service of the remote host of e fails over at once.
@@ -136,8 +163,9 @@ func (f *Forwarder) reviewPinnedSite(now mesh.Time, table *flow.Table, e *entry)
 	return true
 }
 
-// reviewBinding updates the pinnedSite and the abandonedSite of e, and reports whether its flow may have changed.
+// reviewBinding updates the resumedSite, the pinnedSite and the abandonedSite of e, and reports whether its flow may have changed.
 func (f *Forwarder) reviewBinding(now mesh.Time, table *flow.Table, e *entry) bool {
+	hasWaitEnded := f.preferResumedSite(now, table, e)
 	if f.reviewPinnedSite(now, table, e) {
 		return true
 	}
@@ -148,7 +176,7 @@ func (f *Forwarder) reviewBinding(now mesh.Time, table *flow.Table, e *entry) bo
 		}
 	}
 	if abandoned.Decision.Path.Site == e.control.abandonedSite {
-		return false
+		return hasWaitEnded
 	}
 	e.control.abandonedSite = abandoned.Decision.Path.Site
 	if abandoned.Inbound && !e.isDenied && findFlow(table, e) == nil {

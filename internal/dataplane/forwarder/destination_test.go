@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -177,6 +178,56 @@ func TestRestartedGatewaySendsTheRepliesOfAServiceToItsRecordedSite(t *testing.T
 	m.client.decision.Path = mesh.Path{Site: 2}
 	m.client.decisionBySite = map[mesh.SiteID]mesh.Decision{1: {Path: mesh.Path{Site: 1}, Reason: mesh.ReasonWithinSLA}}
 	m.client.transferPackets(m.hub, newPacket(tuple, 0))
+}
+
+// bindTuple gives s a flow to the client, as an idle one whose binding is sent again after the client's restart.
+func (s *testSite) bindTuple(tuple policy.FiveTuple) {
+	s.decision = s.mesh.server.decision
+	request := flow.Request{Destination: mesh.Destination{Site: 3}, Policy: s.mesh.config.Policies.Default(), Tuple: tuple, Urgency: mesh.Urgent}
+	if _, err := s.table.Open(s.mesh.now, request); err != nil {
+		s.mesh.t.Fatal(err)
+	}
+	s.mesh.advanceTime(sweepInterval + sweepInterval/2)
+}
+
+func TestRestartedGatewayPrefersTheBindingOfTheSiteThatLastSent(t *testing.T) {
+	tuple := serviceTuple
+	tuple.Protocol = policy.ProtocolUDP
+	packet := newPacket(tuple, 0)
+	for _, order := range []string{"current stale packet", "stale packet current", "current packet stale", "stale packet"} {
+		m := newRecordingMesh(t, t.TempDir())
+		backup := m.addSite(2)
+		m.hub.bindTuple(tuple.Reverse())
+		m.hub.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+		m.client.cache.findEntry(tuple).confirmInitiator(1) // as after an earlier restart
+		backup.bindTuple(tuple.Reverse())
+		file := m.client.control.initiators.file
+		m.waitUntil("the record", func() bool {
+			return file.writtenCount.Load() >= m.client.recordInitiator(m.client.cache.findEntry(tuple))
+		})
+
+		m = m.crashAndRestart(m.client)
+		backup = m.addSite(2)
+		receiver := m.hub // once the wait for the other binding is over
+		for step := range strings.FieldsSeq(order) {
+			switch step {
+			case "current":
+				receiver = backup
+				backup.bindTuple(tuple.Reverse())
+			case "stale":
+				m.hub.bindTuple(tuple.Reverse())
+			default:
+				m.client.injectPackets(packet)
+				m.advanceCores()
+			}
+		}
+		m.advanceTime(bindingTimeout)
+		receiver.expectPackets(packet)
+		m.client.transferPackets(receiver, packet)
+		m.hub.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+		m.advanceTime(sweepInterval)
+		m.client.transferPackets(m.hub, packet)
+	}
 }
 
 func TestFlowKeepsItsInitiatorAndPolicyWhenAnEditMovesItsDestination(t *testing.T) {

@@ -33,6 +33,7 @@ type initiatorRecord struct {
 	Key       flow.TupleKey
 	Initiator mesh.SiteID
 	// ServiceSite is the last site of a flow that a local host has opened to a service with several, or 0.
+	// For a flow that such a service has opened, other than TCP, it replaces Initiator as that site once the flow has left it.
 	ServiceSite mesh.SiteID
 }
 

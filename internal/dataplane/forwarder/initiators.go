@@ -96,7 +96,8 @@ func (f *Forwarder) restoreServiceSite(e *entry) {
 
 // recordServiceSite takes the remote site of e, or 0. If both gateways lose the flow, only that record keeps it at its site.
 func (f *Forwarder) recordServiceSite(e *entry, site mesh.SiteID) {
-	if site != 0 && site != e.control.serviceSite && e.initiator == f.options.Site && isSharedAddress(f.config.Load(), e.key.FiveTuple().Reverse()) {
+	isNew := site != 0 && site != cmp.Or(e.control.serviceSite, e.initiator)
+	if isNew && (e.initiator == f.options.Site || !e.isTCP()) && isSharedAddress(f.config.Load(), e.key.FiveTuple().Reverse()) {
 		e.control.serviceSite = site
 		f.recordInitiator(e)
 	}
