@@ -62,12 +62,14 @@ func (t *Table) startDenialScan(now mesh.Time) {
 
 func (t *Table) continueDenialScan(now mesh.Time) {
 	t.denialScan.cursor = t.Scan(t.denialScan.cursor, func(flow *Flow) bool {
-		if t.FindDenial(t.config, flow) == nil {
-			return true
-		}
-		if flow.state == stateInbound {
+		switch denial := t.FindDenial(t.config, flow); {
+		case denial == nil:
+		case flow.state == stateInbound:
 			t.denyBinding(now, t.peerBySite[flow.path.Site], flow)
-		} else {
+		case flow.state == statePending:
+			flow.policy = denial.ID
+			t.completeOpen(now, flow, t.stampDecision(now, mesh.Decision{Reason: mesh.ReasonDenied}), mesh.Routine, Event{Kind: EventDecided})
+		default:
 			t.closeFlow(now, flow, CauseDenied)
 		}
 		return true

@@ -79,6 +79,11 @@ func (f *Flow) limitLifetime(expiry mesh.Time) {
 	}
 }
 
+// isAwaitedByClient reports whether a stream or a unary call waits for the decision of f, which its lease must not prevent.
+func (f *Flow) isAwaitedByClient() bool {
+	return f.state == statePending && (f.client != 0 || f.leaseSecond != 0)
+}
+
 func toSecond(reading mesh.Time) uint32 { return uint32(reading / mesh.Time(time.Second)) }
 
 func (t *Table) sweepExpiredFlows(now mesh.Time) {
@@ -92,7 +97,7 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 			t.reviewSuspension(now, flow)
 			t.updateServiceID(now, flow)
 		}
-		if flow.expirySecond == 0 || currentSecond < max(flow.expirySecond, flow.leaseSecond) {
+		if flow.expirySecond == 0 || currentSecond < max(flow.expirySecond, flow.leaseSecond) || flow.isAwaitedByClient() {
 			return true
 		}
 		if flow.state == stateInbound {
