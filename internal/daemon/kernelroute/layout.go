@@ -113,6 +113,11 @@ func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 			Priority: priorityLocalRoute, To: local.Prefix, Table: rtnl.MainTable, MinPrefixLength: local.MinRouteLength,
 			SuppressedGroup: deviceGroup,
 		})
+		// The kernel repeats a failed IPv6 lookup with a source address. That can be an uplink's, which priorityFromUplink would exempt.
+		underlay := slices.Concat(g.Shared, g.SharedLocal, g.Underlay.Subnets, g.Underlay.AmbiguousSubnets)
+		if local.Prefix.Addr().Is6() && local.Interfaces == nil && !slices.ContainsFunc(underlay, local.Prefix.Overlaps) {
+			rules = append(rules, rtnl.Rule{Priority: priorityUplinkInterface, InputInterface: hostInterface, To: local.Prefix, Goto: priorityLocalRoute})
+		}
 	}
 	rules = append(rules,
 		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},

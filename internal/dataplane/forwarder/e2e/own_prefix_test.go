@@ -31,3 +31,18 @@ func TestGatewaysPacketsForItsOwnPrefixLeaveByNoUplink(t *testing.T) {
 	m.client.addForeignRules("-4 rule add table 100", "-6 rule add table 100")
 	m.checkNoCleartext("with another program's rule")
 }
+
+func TestRulesAloneKeepTheGatewaysPacketsForItsOwnPrefixOffTheUplinks(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{})
+	m.countCleartext()
+	gateway := m.client.gateway
+	gateway.runScript("%q guard install --config %q; nft flush ruleset", m.program, m.writeSettings(m.client))
+	for _, address := range []string{"10.0.6.2", "fd00:6::2", "198.19.6.2", "2001:db8:19:6::2"} {
+		m.waitForPing(m.client.host, address)
+	}
+	m.checkHostTraffic("with the rules alone")
+	gateway.runScript("ip link set dev lan down")
+	gateway.startStreams("10.0.6.2", "fd00:6::2")
+	m.checkNoCleartext("with the LAN down")
+}
