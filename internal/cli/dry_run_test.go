@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
 )
 
@@ -28,4 +30,24 @@ func TestDryRunCountsTheFlowsOfASiteThatLeavesAService(t *testing.T) {
 		return code == 0
 	})
 	expectOutputWithQuorum(t, branch, "service set service-1 sites=site-3 --dry-run", 0, "on this gateway, (1 live flow would move|.* and 1 would lose)")
+}
+
+func TestDryRunNamesNoRelayedPathOverAnUplinkThatIsDown(t *testing.T) {
+	setOperatorKey(t)
+	gateways := daemontest.NewMesh(t, 6, policy.Spec{Name: "voice"})
+	branch := gateways[5]
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(branch.Site.Uplinks[0].Endpoint)) // the only private uplink
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	for _, gateway := range gateways {
+		gateway.Start()
+	}
+	branch.WaitUntilReady()
+	daemontest.WaitUntil(t, "a flow has a path", func() bool {
+		code, _ := executeAtGateway(t, branch, "flow open --policy voice --site site-3")
+		return code == 0
+	})
+	expectOutputWithQuorum(t, branch, "policy set voice transports=private --dry-run", 0, "on this gateway, 0 live flows would move and 1 would lose")
 }

@@ -49,3 +49,37 @@ func TestDryRunPredictsTheEffectOfAnEdit(t *testing.T) {
 		})
 	}
 }
+
+func TestDryRunPredictsNoMoveOverAFailedUplink(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		transport      string
+		impair         func(f *fixture)
+		expectedReason mesh.Reason
+	}{
+		"measured, local":    {"broadband", func(f *fixture) { failUplinks(f.source, isp, lte) }, mesh.ReasonUnreachable},
+		"measured, remote":   {"broadband", func(f *fixture) { failUplinks(f.target, isp, lte) }, mesh.ReasonUnreachable},
+		"unmeasured, local":  {"cellular", func(f *fixture) { failUplinks(f.source, lte) }, mesh.ReasonUnreachable},
+		"unmeasured, remote": {"cellular", func(f *fixture) { failUplinks(f.target, lte) }, mesh.ReasonUnreachable},
+		"unmeasured, alive":  {"cellular", func(*fixture) {}, mesh.ReasonPolicyChange},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			id := f.openFlow(toTarget, "wired")
+			testCase.impair(f)
+			f.RunFor(mesh.MinDwellTime)
+			operation := "update policy wired transports=[" + testCase.transport + "]"
+			next, err := f.source.Config().ApplyUnverified(&config.Edit{ID: "preview", Operations: configtest.ParseOperations(t, operation)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			moves := f.source.PreviewConfig(f.Now, next)
+			f.applyEdit(operation)
+			f.RunFor(mesh.MinDwellTime + 2*time.Second)
+			isSuspended := f.source.Flows().Find(id).Info().IsSuspended
+			if len(moves) != 1 || moves[0].Decision.Reason != testCase.expectedReason || isSuspended != (testCase.expectedReason == mesh.ReasonUnreachable) {
+				t.Errorf("predicted %+v, and IsSuspended is %t; expected the reason %v", moves, isSuspended, testCase.expectedReason)
+			}
+		})
+	}
+}

@@ -126,6 +126,13 @@ func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowP
 	return g.steering.Explain(now, destination, flowPolicy)
 }
 
+// HasDownUplink reports whether the active version has path, and an uplink on it is known to be down. It starts no measurement.
+func (g *Gateway) HasDownUplink(now mesh.Time, path mesh.Path) bool {
+	g.shards.Lock()
+	defer g.shards.Unlock()
+	return g.Config().HasPath(g.site, path) && g.prober.HasDownUplink(now, path)
+}
+
 // PredictedMove is the effect of a configuration on the owned flows with one policy and path.
 type PredictedMove struct {
 	Policy    string

@@ -137,6 +137,16 @@ func (p *Prober) IsDrained(path mesh.Path) bool {
 	return p.findShard(path.Site).isDrained(path, p.FindPeer(path.Site), p.FindPeer(path.Relay))
 }
 
+// HasDownUplink reports whether an uplink on path, which need not be monitored, is known to be down.
+func (p *Prober) HasDownUplink(now mesh.Time, path mesh.Path) bool {
+	isDownAt := func(site mesh.SiteID, uplink mesh.UplinkIndex) bool {
+		peer := p.FindPeer(site)
+		return peer != nil && peer.getUplinkStatus(now).Down.Contains(uplink)
+	}
+	return p.UplinkStatus().Down.Contains(path.Local) || isDownAt(path.Site, path.Remote) ||
+		path.IsRelayed() && (isDownAt(path.Relay, path.RelayIn) || isDownAt(path.Relay, path.RelayOut))
+}
+
 // UplinkStatus returns the local uplinks that are drained, and those that some shard finds down and none alive.
 func (p *Prober) UplinkStatus() wire.UplinkStatus {
 	var down, alive mesh.UplinkSet

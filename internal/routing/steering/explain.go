@@ -67,7 +67,7 @@ func (s *Steering) Explain(now mesh.Time, destination mesh.Destination, flowPoli
 }
 
 // PreviewMove returns what would become of the flows of group if their policy were flowPolicy.
-// ok is false if they would stay. The reason is mesh.ReasonUnreachable if flowPolicy permits no path to their site.
+// ok is false if they would stay. The reason is mesh.ReasonUnreachable if every path to their site that flowPolicy permits is down.
 func (s *Steering) PreviewMove(now mesh.Time, group *flow.Group, flowPolicy *policy.Policy) (decision mesh.Decision, ok bool) {
 	u := s.inUseByPath[group.Path]
 	if u == nil || u.monitor == nil {
@@ -83,7 +83,12 @@ func (s *Steering) PreviewMove(now mesh.Time, group *flow.Group, flowPolicy *pol
 	if described.Paths[0].IsPermittedBy(flowPolicy) {
 		return mesh.Decision{}, false
 	}
-	if unmeasured, exists := s.findDefaultTunnel(sites, flowPolicy); exists {
+	isDown := func(tunnel mesh.Path) bool {
+		return s.prober.HasDownUplink(now, tunnel) || slices.ContainsFunc(described.Paths, func(state selector.PathState) bool {
+			return state.Path == tunnel && state.Liveness >= selector.LivenessDown
+		})
+	}
+	if unmeasured, exists := s.findDefaultTunnelExcept(sites, flowPolicy, isDown); exists {
 		return mesh.Decision{Path: unmeasured, Reason: mesh.ReasonPolicyChange}, true
 	}
 	return mesh.Decision{Reason: mesh.ReasonUnreachable}, true

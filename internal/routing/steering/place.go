@@ -110,10 +110,17 @@ func (s *Steering) placeWithoutAnswer(
 
 // findDefaultTunnel returns the first tunnel to sites in default order, without regard to measurements.
 func (s *Steering) findDefaultTunnel(sites []mesh.SiteID, flowPolicy *policy.Policy) (best mesh.Path, ok bool) {
+	return s.findDefaultTunnelExcept(sites, flowPolicy, func(mesh.Path) bool { return false })
+}
+
+// findDefaultTunnelExcept is findDefaultTunnel without the tunnels for which isExcluded returns true.
+func (s *Steering) findDefaultTunnelExcept(
+	sites []mesh.SiteID, flowPolicy *policy.Policy, isExcluded func(mesh.Path) bool,
+) (best mesh.Path, ok bool) {
 	bestRank := selector.NoDefaultRank
 	for _, site := range sites {
 		for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
-			if rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes)); rank < bestRank {
+			if rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes)); rank < bestRank && !isExcluded(path) {
 				best, bestRank = path, rank
 			}
 		}

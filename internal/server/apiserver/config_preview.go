@@ -158,7 +158,7 @@ func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, n
 }
 
 // findRemainingPath returns the cheapest live path to site that next and flowPolicy permit, or
-// else one that is not monitored, such as an idle metered or relayed path, or else the zero path.
+// else one that is not monitored, such as an idle metered or relayed path, and has no uplink that is down, or else the zero path.
 func (s *configService) findRemainingPath(
 	now mesh.Time, g *gateway.Gateway, next *config.Config, site mesh.SiteID, flowPolicy *policy.Policy,
 ) mesh.Path {
@@ -170,7 +170,8 @@ func (s *configService) findRemainingPath(
 		}
 	}
 	for path := range next.PermittedPaths(s.localSite, site, flowPolicy) {
-		if !slices.ContainsFunc(monitored, func(candidate steering.Candidate) bool { return candidate.Path == path }) {
+		if !slices.ContainsFunc(monitored, func(candidate steering.Candidate) bool { return candidate.Path == path }) &&
+			!g.HasDownUplink(now, path) {
 			return path
 		}
 	}
