@@ -30,13 +30,15 @@ type readinessMonitor struct {
 	hostChecks       chan uplinkInterfaces
 	forwardingFaults kernelroute.ForwardingFaults // as last passed to the serviceManager
 	masterError      atomic.Pointer[error]        // from checkCore to checkDelivery
+	// diskStall only logs, because the core reports a stalled disk itself.
+	diskStall *readiness.Tracker
 }
 
 // uplinkInterfaces names the interfaces of the bound uplinks.
 type uplinkInterfaces struct{ all, down []string }
 
 func (d *daemon) monitorReadiness() error {
-	m := &readinessMonitor{daemon: d, hostChecks: make(chan uplinkInterfaces, 1)}
+	m := &readinessMonitor{daemon: d, hostChecks: make(chan uplinkInterfaces, 1), diskStall: readiness.NewTracker(d.logger)}
 	m.checkCore(clock.Read(), d.gateway)
 	m.checkHost(<-m.hostChecks)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
@@ -61,9 +63,17 @@ func (m *readinessMonitor) checkCore(now mesh.Time, g *gateway.Gateway) {
 	m.nextCheckTime = now.Add(readinessInterval)
 	m.problems.SetProblem(readiness.CauseEndpointMismatch, m.checkEndpoints(now, g))
 	m.problems.SetProblem(readiness.CauseDuplicateKey, checkKeyUse(now, g))
+	m.logDiskStall(g)
 	m.masterError.Store(new(m.services.checkVirtualAddresses(now, g)))
 	if len(m.hostChecks) == 0 {
 		m.hostChecks <- m.uplinks.listInterfaces(now, g)
+	}
+}
+
+// logDiskStall logs the start of a stall, and its end once the disk has no other problem.
+func (m *readinessMonitor) logDiskStall(g *gateway.Gateway) {
+	if err := g.ConfigPlane().CheckDisk(); err != nil || !slices.Contains(m.listProblemCauses(), string(readiness.CauseDisk)) {
+		m.diskStall.SetProblem(readiness.CauseDisk, err)
 	}
 }
 

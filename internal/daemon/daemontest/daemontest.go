@@ -2,7 +2,9 @@
 package daemontest
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -31,6 +33,8 @@ type Gateway struct {
 	Genesis  *config.Config
 	Settings *settings.Settings // may be changed while the gateway is stopped
 	Client   *client.Client
+	// LogOutput replaces the test's output as the destination of the log, from the next Start.
+	LogOutput io.Writer
 
 	tb   testing.TB
 	stop func()
@@ -103,7 +107,7 @@ func (g *Gateway) Start() {
 	g.tb.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
 	results := make(chan error, 2) // nil once started, then the result of Run
-	options := daemon.Options{Settings: g.Settings, LogOutput: g.tb.Output(), OnStarted: func() error {
+	options := daemon.Options{Settings: g.Settings, LogOutput: cmp.Or(g.LogOutput, g.tb.Output()), OnStarted: func() error {
 		results <- nil
 		return nil
 	}}
