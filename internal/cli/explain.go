@@ -68,6 +68,9 @@ func writeExplanation(output *textOutput, explanation *pathmeshv1.ExplainFlowRes
 		output.writeRow("Decision:", fmt.Sprintf("%s, %s ago, under version %s",
 			decision.Reason, formatSeconds(explanation.DecisionAgeSeconds), formatDecisionVersion(decision)))
 	}
+	if explanation.Flow.GetDecision().GetSuspended() {
+		output.writeRow("State:", "suspended: the policy forbids its path, so its packets are dropped")
+	}
 	writeFlowRedundancy(output, explanation.Flow)
 	if move := explanation.LastMove; move != nil {
 		output.writeRow("Moved from:", move.From.Format())

@@ -133,6 +133,9 @@ func describeBreaches(incident *pathmeshv1.OutOfSLA) string {
 			texts = append(texts, fmt.Sprintf("%s %.1f%s (worst %.1f%[3]s, limit %[5]g%[3]s)", name, mean, unit, worst, limit))
 		}
 	}
+	if slices.Contains(incident.Breaches, "suspended") {
+		texts = append(texts, "suspended because the policy forbade the path")
+	}
 	if slices.Contains(incident.Breaches, "down") {
 		texts = append(texts, "down for "+formatSeconds(float64(incident.Quality.GetDownSeconds())))
 	}

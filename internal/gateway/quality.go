@@ -26,11 +26,13 @@ const (
 	BreachLatency
 	BreachJitter
 	BreachLoss
+	// BreachSuspended is that of a flow whose packets are dropped because its policy forbids the path, whatever its quality.
+	BreachSuspended
 )
 
 // ListNames returns the members as the API names them.
 func (b Breaches) ListNames() (names []string) {
-	for index, name := range [...]string{"down", "latency", "jitter", "loss"} {
+	for index, name := range [...]string{"down", "latency", "jitter", "loss", "suspended"} {
 		if b&(1<<index) != 0 {
 			names = append(names, name)
 		}
@@ -132,7 +134,8 @@ type SLACounts struct {
 	FlowCount, OutOfSLACount int
 }
 
-// CountFlowsBySLA returns the counts of each policy that has an owned flow. Its cost follows the paths in use, not the flows.
+// CountFlowsBySLA returns the counts of each policy that has an owned flow. Its cost follows the paths in use,
+// and the flows only on a path that their policy forbids.
 func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
 	g.shards.Lock()
 	defer g.shards.Unlock()
@@ -151,6 +154,8 @@ func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
 		counts.FlowCount += flowCount
 		if quality.FindBreaches(group.Policy.SLA) != 0 {
 			counts.OutOfSLACount += flowCount
+		} else {
+			counts.OutOfSLACount += group.CountSuspendedSenders()
 		}
 		countsByPolicy[group.Policy] = counts
 	}

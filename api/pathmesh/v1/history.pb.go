@@ -556,7 +556,7 @@ type OutOfSLA struct {
 	// From the first sample in breach to the last.
 	Period  *Period `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
 	Seconds uint32  `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	// down, latency, jitter or loss.
+	// down, latency, jitter, loss or suspended.
 	Breaches []string `protobuf:"bytes,3,rep,name=breaches,proto3" json:"breaches,omitempty"`
 	// Of the samples in breach.
 	Quality *QualitySummary `protobuf:"bytes,4,opt,name=quality,proto3" json:"quality,omitempty"`

@@ -1,5 +1,7 @@
 package flow
 
+import "pathmesh.example/pathmesh/internal/mesh"
+
 // Activity is what the local data plane has recently seen of a flow. It changes no decision:
 // a flow stays in the table long after its last packet, and must not count as suffering for that time.
 type Activity uint8
@@ -30,3 +32,17 @@ func (f *Flow) SetActivity(activity Activity) {
 
 // CountFlows returns the number of the group's flows that have activity.
 func (g *Group) CountFlows(activity Activity) int { return int(g.activityCounts[activity]) }
+
+// CountSuspendedSenders returns the number of the group's suspended flows that have ActivitySending.
+// It is O(1) unless the policy forbids the path.
+func (g *Group) CountSuspendedSenders() (count int) {
+	if g.suspensionTime == mesh.Never {
+		return 0
+	}
+	for _, flow := range g.flows {
+		if flow.hasFlag(flagSuspended) && flow.activity == ActivitySending {
+			count++
+		}
+	}
+	return count
+}

@@ -9,6 +9,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/server/history"
 )
@@ -159,6 +160,9 @@ func (e encoder) encodeTransition(transition *history.Transition) *pathmeshv1.Ev
 	subject := describeFlows(breach.Policy, breach.Inbound, breach.FlowCount, breach.Tuple,
 		breach.FlowId) + " on " + breach.Path.Format()
 	event.Summary = fmt.Sprintf("%s: %s", subject, breach.Sample.Format())
+	if transition.Breaches&gateway.BreachSuspended != 0 {
+		event.Summary = subject + ": suspended, because the policy forbids the path"
+	}
 	if transition.IsEnd {
 		event.Kind, event.Summary = "sla_breach_ended", fmt.Sprintf("%s: %ds out of SLA", subject, breach.Seconds)
 	}

@@ -22,7 +22,8 @@ func (s metricSink) addHistory(status *pathmeshv1.GetStatusResponse) {
 	for _, policy := range status.Policies {
 		labels := prometheus.Labels{"policy": policy.Name}
 		s.addCounter("flow_seconds_total", "The summed time of the owned flows.", policy.FlowSeconds, labels)
-		s.addCounter("out_of_sla_flow_seconds_total", "The summed time of the owned flows on a path that was down or broke their SLA.",
+		s.addCounter("out_of_sla_flow_seconds_total",
+			"The summed time of the owned flows that were suspended, or on a path that was down or broke their SLA.",
 			policy.OutOfSlaFlowSeconds, labels)
 	}
 }

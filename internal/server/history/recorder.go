@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
@@ -173,8 +174,11 @@ func (r *Recorder) Advance(now mesh.Time, g *gateway.Gateway) {
 		}
 		return
 	}
+	isCatchingUp := g.ConfigPlane().State() == replication.StateCatchingUp
 	r.cursor = g.Flows().Scan(r.cursor, func(visited *flow.Flow) bool {
-		r.sampleFlow(now, g, visited)
+		if !isCatchingUp { // Otherwise no packet passes to or from the LAN (P2), whatever the quality of the path.
+			r.sampleFlow(now, g, visited)
+		}
 		return true
 	})
 	if r.cursor == 0 {

@@ -46,7 +46,15 @@ type Transition struct {
 // breachKey identifies a breach. A hidden one is that of a first path whose flows the copies keep within their SLA.
 type breachKey struct {
 	Usage
-	isHidden bool
+	isHidden, isSuspended bool
+}
+
+// findBreaches returns the ways in which the flows of k break sla on a path with quality.
+func (k breachKey) findBreaches(quality *gateway.PathQuality, sla policy.SLA) gateway.Breaches {
+	if k.isSuspended {
+		return quality.FindBreaches(sla) | gateway.BreachSuspended
+	}
+	return quality.FindBreaches(sla)
 }
 
 // breachState is a breach that has not ended.
@@ -91,8 +99,9 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 	hadOutage := info.Decision.Time < first.outageTime
 	isOutageCovered := second.quality.IsMeasured && second.outageTime == 0
 	var breach *breachState
-	if quality.FindBreaches(flowPolicy.SLA) != 0 || hadOutage && !isOutageCovered {
-		breach = r.getBreach(now, g, breachKey{Usage: usage}, first, quality, flowPolicy)
+	key := breachKey{Usage: usage, isSuspended: info.IsSuspended}
+	if key.findBreaches(&quality, flowPolicy.SLA) != 0 || hadOutage && !isOutageCovered {
+		breach = r.getBreach(now, g, key, first, quality, flowPolicy)
 	}
 	if !info.Inbound {
 		r.countFlowSeconds(flowPolicy.ID, breach)
@@ -171,7 +180,7 @@ func (r *Recorder) getBreach(
 	}
 	sla, diagnosis := flowPolicy.SLA, breach.observation.diagnosis
 	seconds := r.roundSeconds
-	if quality.FindBreaches(sla) == 0 {
+	if key.findBreaches(&quality, sla) == 0 {
 		// The outage is over, so the other paths no longer show where it was.
 		quality, seconds, diagnosis = gateway.PathQuality{IsDown: true}, shortOutageSeconds, Diagnosis{}
 		breach.diagnosisTime = 0
@@ -182,7 +191,8 @@ func (r *Recorder) getBreach(
 		diagnosis.Location = locateBreach(&path.quality, sla, alternatives, &r.uplinks[quality.Path.Local], leavesRegion)
 		breach.otherLosses.addWindow(r.uplinks[quality.Path.Local].losses, &path.quality)
 		isOnlyLoss := path.quality.FindBreaches(sla) == gateway.BreachLoss
-		if diagnosis.Location == LocationBeyondUplink && isOnlyLoss && !breach.otherLosses.excludesUplink() {
+		isOnlySuspended := key.findBreaches(&quality, sla) == gateway.BreachSuspended
+		if isOnlySuspended || diagnosis.Location == LocationBeyondUplink && isOnlyLoss && !breach.otherLosses.excludesUplink() {
 			diagnosis.Location = LocationUnknown
 		}
 		diagnosis.StayCause = findStayCause(sla, alternatives)
@@ -194,7 +204,7 @@ func (r *Recorder) getBreach(
 	}
 	breach.observation = observation{
 		time: r.roundOffset, seconds: seconds, sample: newSample(&quality),
-		breaches: quality.FindBreaches(sla), limits: newLimits(sla), diagnosis: diagnosis,
+		breaches: key.findBreaches(&quality, sla), limits: newLimits(sla), diagnosis: diagnosis,
 	}
 	breach.round, breach.time, breach.isCritical = r.round, now, flowPolicy.IsCritical()
 	breach.transition.FlowCount, breach.dwellingCount = 0, 0

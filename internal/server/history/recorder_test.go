@@ -1,18 +1,23 @@
 package history
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -113,6 +118,23 @@ func (f *fixture) startCall(policyName string) {
 	f.RunFor(5 * time.Second)
 	f.openFlow(policyName, 5004)
 	f.RunFor(25 * time.Second)
+}
+
+// applyEdit submits operation, and runs the mesh for the second in which it spreads.
+func (f *fixture) applyEdit(operation string) {
+	f.tb.Helper()
+	replica, version := f.Nodes[2], f.source.Config().Version
+	edit, err := replica.Config().SignEdit(configtest.OperatorKey(),
+		config.Edit{ID: config.EditID(fmt.Sprint(f.Now)), Operations: configtest.ParseOperations(f.tb, operation)})
+	if err != nil {
+		f.tb.Fatal(err)
+	}
+	var result replication.EditResult
+	replica.ConfigPlane().SubmitEdit(f.Now, edit, func(_ mesh.Time, outcome replication.EditResult) { result = outcome })
+	f.RunFor(time.Second)
+	if f.source.Config().Version == version {
+		f.tb.Fatalf("%s has the result %+v, expected a new version at the source", operation, result)
+	}
 }
 
 // searchPort returns the whole history of node for the flows with callerAddress and port.
@@ -420,4 +442,85 @@ func BenchmarkRecorder(b *testing.B) {
 	}
 	b.ReportMetric(100*f.source.recordingTime.Seconds()/(float64(b.N)*minRoundInterval.Seconds()), "%core")
 	b.ReportMetric(float64(f.source.longestAdvance.Microseconds()), "µs/longest-step")
+}
+
+func TestSuspendedCallIsOutOfSLAAtBothEnds(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	f.startCall("voice")
+	f.source.IsUplinkFailed[mpls] = true
+	f.RunFor(mesh.MinDwellTime)
+	setTransports := func(transports string) {
+		f.applyEdit("update policy voice transports=" + transports)
+	}
+	expectCounts := func(expected gateway.SLACounts) {
+		t.Helper()
+		if counts := f.source.CountFlowsBySLA(f.Now)[f.source.Config().Policies.ByName("voice")]; counts != expected {
+			t.Errorf("the counts are %+v, expected %+v", counts, expected)
+		}
+	}
+	setActivity := func(activity flow.Activity) {
+		f.source.Flows().Scan(0, func(call *flow.Flow) bool {
+			call.SetActivity(activity)
+			return true
+		})
+	}
+	readOutOfSLASeconds := func() (total uint64) {
+		for _, seconds := range f.source.recorder.FlowSeconds() {
+			total += seconds.OutOfSLA
+		}
+		return total
+	}
+	previousSeconds := readOutOfSLASeconds()
+	setTransports("[private]")
+	f.RunFor(mesh.MinDwellTime - 2*time.Second)
+	expectCounts(gateway.SLACounts{FlowCount: 1})
+	f.RunFor(22 * time.Second)
+	expectCounts(gateway.SLACounts{FlowCount: 1, OutOfSLACount: 1})
+	expectRange(t, "the seconds out of SLA", readOutOfSLASeconds()-previousSeconds, 18, 22)
+	for node, cause := range map[*recordedNode]StayCause{f.source: StayNoAlternative, f.target: StayRemoteOwner} {
+		stays := f.searchPort(node, 5004).Flows
+		if !slices.ContainsFunc(stays, func(stay *Stay) bool {
+			incident := stay.OutOfSLA
+			return slices.Equal(incident.Breaches.ListNames(), []string{"suspended"}) &&
+				incident.Summary.DownSeconds == 0 && incident.Diagnosis == Diagnosis{StayCause: cause}
+		}) {
+			t.Errorf("%s has the stays %+v, expected a suspension without downtime or location, and the cause %v", node.Site.Name, stays, cause)
+		}
+	}
+
+	setActivity(flow.ActivitySilent) // A suspended flow does not expire when its call ends.
+	previousSeconds = readOutOfSLASeconds()
+	f.RunFor(10 * time.Second)
+	expectCounts(gateway.SLACounts{})
+	setTransports("[private,broadband]")
+	f.RunFor(2 * time.Second)
+	setActivity(flow.ActivitySending)
+	f.RunFor(10 * time.Second)
+	expectCounts(gateway.SLACounts{FlowCount: 1})
+	expectRange(t, "the later seconds out of SLA", readOutOfSLASeconds()-previousSeconds, 0, 0)
+}
+
+func TestCallToASiteThatCatchesUpIsNotWithinItsSLA(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	f.startCall("voice")
+	for _, replica := range f.Nodes[:5] {
+		replica.IsPaused = true
+	}
+	*f.target.GetStorage().(*store.Memory) = *store.NewMemory()
+	f.target.Restart(t)
+	f.target = f.recordNode(f.target.Node)
+	f.RunFor(20 * time.Second)
+	if state, count := f.target.ConfigPlane().State(), f.target.Flows().InboundCount(); state != replication.StateCatchingUp || count != 1 {
+		t.Fatalf("the target has the state %v and %d bindings, expected it to catch up with one", state, count)
+	}
+	if stays := f.searchPort(f.target, 5004).Flows; len(stays) != 0 {
+		t.Errorf("the target has the stay %+v, expected no sample while it passes no packet", stays[0])
+	}
+	var violation error
+	if counts := f.source.CountFlowsBySLA(f.Now)[f.source.Config().Policies.ByName("voice")]; counts.OutOfSLACount != counts.FlowCount {
+		violation = fmt.Errorf("the owner has the counts %+v, expected no flow within its SLA", counts)
+	}
+	knownbug.ExpectFailure(t, 610, violation)
 }
