@@ -20,6 +20,11 @@ func (l *Loop) SubscribeEvents(handler func(gateway.Event)) (unsubscribe func())
 	return l.eventSubscribers.add(handler)
 }
 
+// SubscribeDenials is SubscribeFlowEvents for the flows that the forwarder denies. They have no ID, and change no table.
+func (l *Loop) SubscribeDenials(handler func(flow.Event)) (unsubscribe func()) {
+	return l.denialSubscribers.add(handler)
+}
+
 // SubscribeFlush runs task at the end of every wake-up, and so at least once per tick.
 func (l *Loop) SubscribeFlush(task Task) (unsubscribe func()) {
 	return l.flushSubscribers.add(task)
@@ -28,6 +33,13 @@ func (l *Loop) SubscribeFlush(task Task) (unsubscribe func()) {
 // PublishFlowEvent is the gateway's OnFlowEvent callback.
 func (l *Loop) PublishFlowEvent(event flow.Event) {
 	for handler := range l.flowSubscribers.all {
+		handler(event)
+	}
+}
+
+// PublishDenial is the forwarder's OnDenial callback.
+func (l *Loop) PublishDenial(event flow.Event) {
+	for handler := range l.denialSubscribers.all {
 		handler(event)
 	}
 }

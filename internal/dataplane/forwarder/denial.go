@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -27,20 +28,20 @@ func (p firstPacket) isOriginInDoubt() bool { return p.isMidstream && !p.isOrigi
 
 // isReverseDenied reports whether the destination of tuple could not open the flow, at one of its sites or more.
 func isReverseDenied(active *config.Config, tuple policy.FiveTuple) bool {
-	isDenied, _ := judgeReverse(active, tuple)
-	return isDenied
+	denial, _ := judgeReverse(active, tuple)
+	return denial != nil
 }
 
 // judgeReverse returns the verdicts on the flow if the destination of tuple opened it. They can differ between the sites of a service.
-func judgeReverse(active *config.Config, tuple policy.FiveTuple) (isDenied, isAllowed bool) {
+func judgeReverse(active *config.Config, tuple policy.FiveTuple) (firstDenial *policy.Policy, isAllowed bool) {
 	if !active.Policies.HasDenials() {
-		return false, true
+		return nil, true
 	}
 	for _, site := range listSitesOfAddress(active, tuple.Destination.Addr()) {
 		denial := active.FindDenial(site, policy.DefaultID, tuple.Reverse())
-		isDenied, isAllowed = isDenied || denial != nil, isAllowed || denial == nil
+		firstDenial, isAllowed = cmp.Or(firstDenial, denial), isAllowed || denial == nil
 	}
-	return isDenied, isAllowed
+	return firstDenial, isAllowed
 }
 
 // listSitesOfAddress returns the site of address, which is 0 if it has none, or the sites of its service.
@@ -137,7 +138,28 @@ func (f *Forwarder) visitDeniedEntry(now mesh.Time, table *flow.Table, e *entry,
 	if f.cache.quotas.getPressure(e.owner) >= pressureHigh {
 		timeout = pressureIdleTimeout
 	}
+	if !e.control.isCutOff {
+		f.reportDenial(e)
+	}
 	if !e.control.isCutOff || now.Sub(e.control.activityTime) >= timeout {
 		f.deleteEntry(now, table, e)
+	}
+}
+
+// reportDenial calls OnDenial for an entry that is about to be deleted, and so at most once per sweepInterval for a tuple.
+func (f *Forwarder) reportDenial(e *entry) {
+	if f.options.OnDenial == nil {
+		return
+	}
+	active, tuple := f.config.Load(), f.orientTuple(e.key, e.initiator)
+	denial := active.FindDenial(e.initiator, policy.DefaultID, tuple)
+	if denial == nil {
+		denial, _ = judgeReverse(active, tuple)
+	}
+	if denial != nil {
+		f.options.OnDenial(flow.Event{Kind: flow.EventOpened, Time: e.control.creationTime, Info: flow.Info{
+			Tuple: e.key, Inbound: e.initiator != f.options.Site, Policy: denial.ID,
+			Decision: flow.Decision{Decision: mesh.Decision{Reason: mesh.ReasonDenied}},
+		}})
 	}
 }

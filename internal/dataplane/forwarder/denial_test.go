@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 // denyClient activates, at sites alone, a version that denies the flows from the client's site to the server's.
@@ -42,6 +43,28 @@ func TestOpeningEndDeniesAndReportsIt(t *testing.T) {
 		m.client)
 	m.advanceTime(sweepInterval)
 	m.client.transferPackets(m.server, packet)
+}
+
+func TestDeniedFlowIsReportedOnceForAllItsPackets(t *testing.T) {
+	for _, isInbound := range []bool{false, true} {
+		m := newTestMesh(t)
+		enforcing, tuple := m.client, serverTuple
+		if isInbound {
+			enforcing, tuple = m.server, serverTuple.Reverse()
+		}
+		var events []flow.Event
+		enforcing.options.OnDenial = func(event flow.Event) { events = append(events, event) }
+		m.denyClient(enforcing)
+		m.areBindingsDelayed = true
+		packet := newPacket(serverTuple, ippacket.FlagSYN)
+		m.client.injectPackets(packet, packet, packet)
+		enforcing.expectDrops(DropDenied, 3)
+		m.advanceTime(3 * sweepInterval)
+		if len(events) != 1 || events[0].Inbound != isInbound || events[0].Tuple.FiveTuple() != tuple ||
+			events[0].Decision.Reason != mesh.ReasonDenied || events[0].Policy != enforcing.version.Policies.ByName("guests").ID {
+			t.Errorf("events %+v, expected one denial of %v by guests, with Inbound %t", events, tuple, isInbound)
+		}
+	}
 }
 
 func TestReceivingEndDeniesWithoutABinding(t *testing.T) {

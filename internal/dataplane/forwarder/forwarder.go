@@ -26,6 +26,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
@@ -66,6 +67,8 @@ type Options struct {
 	FindUnhealthyTime func(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time
 	// SelectPath returns a live path to site, or has one found for a later call. Advance calls it, unless it is nil.
 	SelectPath func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool)
+	// OnDenial receives the refusal of a new flow that a policy denies, which the table never has. Advance calls it, unless it is nil.
+	OnDenial func(flow.Event)
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }

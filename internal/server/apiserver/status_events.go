@@ -72,6 +72,11 @@ func newEventRecorder(coreLoop *loop.Loop, localSite mesh.SiteID, active *config
 	}
 	coreLoop.SubscribeEvents(r.handleGatewayEvent)
 	coreLoop.SubscribeFlowEvents(r.handleFlowEvent)
+	coreLoop.SubscribeDenials(func(event flow.Event) {
+		if !event.Inbound { // Only the opening end counts a decision.
+			r.handleFlowEvent(event)
+		}
+	})
 	coreLoop.SubscribeFlush(r.recordPendingEvents)
 	return r
 }

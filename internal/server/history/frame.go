@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // A file is a sequence of frames, big-endian:
@@ -88,7 +90,8 @@ func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 		return []recordQueue{
 			newRecordQueue(full.Flows, &kept.Flows,
 				func(r *FlowRecord) bool { return r.Incident != nil && r.isCritical == isCritical }),
-			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical }),
+			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical && r.Reason != mesh.ReasonDenied }),
+			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical && r.Reason == mesh.ReasonDenied }),
 			newRecordQueue(full.Breaches, &kept.Breaches, func(r *BreachRecord) bool { return r.isCritical == isCritical }),
 			newRecordQueue(paths, &kept.Paths, func(r *PathRecord) bool { return r.hasCriticalBreach == isCritical }),
 		}

@@ -78,9 +78,10 @@ type openInterval struct {
 	startTime          mesh.Time
 	flowIndexes        map[stayKey]int
 	breachIndexes      map[Usage]int
+	deniedFlows        map[FlowKey]bool // those in Moves
 	describedMoveCount int
 
-	flowQuota, healthyFlowQuota, breachQuota, moveQuota, refusalQuota quota
+	flowQuota, healthyFlowQuota, breachQuota, moveQuota, refusalQuota, denialQuota, cutOffQuota quota
 }
 
 // quota counts critical flows apart, so that other flows cannot displace them.

@@ -524,3 +524,41 @@ func TestCallToASiteThatCatchesUpIsNotWithinItsSLA(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 610, violation)
 }
+
+func TestCallThatAnEditDeniesIsRecorded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	f.startCall("voice")
+	f.applyEdit("update policy voice action=deny")
+	moves := f.searchPort(f.source, 5004).Moves
+	if len(moves) != 1 || moves[0].Record.Reason != mesh.ReasonDenied || moves[0].Record.From.Site != f.target.Site.ID {
+		t.Errorf("moves %+v, expected one denial of a flow to the target", moves)
+	}
+}
+
+func TestFloodOfDenialsDisplacesNoOtherRecord(t *testing.T) {
+	f := newFixture(t, 7)
+	policies, recorder := f.source.Config().Policies, f.source.recorder
+	refuseFlow := func(policyName string, port uint16, reason mesh.Reason) {
+		tuple := policy.FiveTuple{Protocol: 17, Source: netip.AddrPortFrom(callerAddress, port), Destination: netip.MustParseAddrPort("10.0.7.9:5004")}
+		recorder.HandleFlowEvent(flow.Event{Kind: flow.EventOpened, Time: f.Now, Info: flow.Info{
+			Tuple: flow.NewTupleKey(tuple), Policy: policies.ByName(policyName).ID, Decision: flow.Decision{Decision: mesh.Decision{Reason: reason}},
+		}})
+	}
+	for index := range uint16(10000) {
+		refuseFlow("voice", 10000+index/2, mesh.ReasonDenied)
+	}
+	expectRange(t, "the allocations of a further denial", testing.AllocsPerRun(100, func() { refuseFlow("voice", 3, mesh.ReasonDenied) }), 0, 0)
+	refuseFlow("voice", 1, mesh.ReasonUnreachable)
+	refuseFlow("bulk", 2, mesh.ReasonUnreachable)
+	if count := len(recorder.current.Moves); count != maxOtherRecordCount+2 {
+		t.Errorf("%d moves are in memory, expected %d", count, maxOtherRecordCount+2)
+	}
+	recorder.current.Moves = selectRecords(recorder.current.Interval, 1024, 1024).Moves // as in a frame with room for a few
+	f.RunFor(time.Second)
+	for _, port := range []uint16{1, 2, 10000} {
+		if moves := f.searchPort(f.source, port).Moves; len(moves) != 1 {
+			t.Errorf("port %d has %d moves, expected 1", port, len(moves))
+		}
+	}
+}

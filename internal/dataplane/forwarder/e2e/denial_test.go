@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -40,5 +41,12 @@ func TestDenialCutsOffGuestsAlone(t *testing.T) {
 	checkOutput(callService(connection), "i/o timeout")
 	if count := m.client.sumMetrics(`forwarder_drops_total{cause="denied"}`); count < 2 {
 		t.Errorf("%d drops with the cause denied, expected at least 2", count)
+	}
+	waitUntil(t, "the count of the refusal", func() bool { return m.client.sumMetrics(`flow_decisions_total{reason="denied"}`) > 0 })
+	history := m.runCommand(m.client, "history 10.0.6.200")
+	for _, pattern := range []string{`icmp 10\.0\.6\.200.* guests +denied`, `tcp 10\.0\.6\.200.* denied`} {
+		if !regexp.MustCompile(pattern).MatchString(history) {
+			t.Errorf("history:\n%s\nexpected a match of %q", history, pattern)
+		}
 	}
 }
