@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -36,6 +37,25 @@ func TestFlowWithoutSLALeavesLossyLineAtAnyStartTime(t *testing.T) {
 		f.RunFor(offset)
 		f.source.Impairments[isp] = addLoss(0.15)
 		f.waitUntil(10*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+	}
+}
+
+func TestFlowWithoutSLALeavesLossyLineInSevenSecondsOnAverage(t *testing.T) {
+	t.Parallel()
+	const runCount = 16
+	var totalDuration time.Duration
+	for seed := range uint64(runCount) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))
+		failUplinks(f.source, mpls)
+		f.openSettledFlow(toTarget, "default")
+		f.RunFor(time.Duration(seed) * 650 * time.Millisecond)
+		f.source.Impairments[isp] = func(bool) (time.Duration, bool) { return 0, random.Float64() < 0.15 }
+		startTime := f.Now
+		f.waitUntil(mesh.MinDwellTime, "a move", func() bool { return len(f.moves) > 0 })
+		totalDuration += f.Now.Sub(startTime)
+	}
+	if mean := totalDuration / runCount; mean > 7*time.Second {
+		t.Errorf("the move took %v on average, expected 7s at most", mean)
 	}
 }
 

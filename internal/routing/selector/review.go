@@ -23,6 +23,8 @@ const (
 	maxBoostCount = 2
 	// minFallbackSampleCount round trips must show a metered or relayed path good before flows leave a live path for it.
 	minFallbackSampleCount = 6
+	// minLossFreeSampleCount applies to flows that leave for loss alone. A line with 15% of loss passes six round trips once in seven tests.
+	minLossFreeSampleCount = 20
 
 	// hysteresisShare is the share of its cost that a move must save when no path meets the SLA.
 	hysteresisShare = 0.2
@@ -85,7 +87,8 @@ func computeDriftShare(current *Candidate, flowPolicy *policy.Policy, cause mesh
 
 // seekCheaperPath asks for the samples of the unmeasured paths to which flows might drift, and removes those with too few from ranked.
 func (p *Planner) seekCheaperPath(now mesh.Time, group *Group, current *Candidate, plan *Plan, ranked *ranking) {
-	if isLossCostly(current, ranked.policy) {
+	isLossy := isLossCostly(current, ranked.policy)
+	if isLossy {
 		plan.Boosts, plan.BoostDuration = append(plan.Boosts, current.PathState), 2*ReviewInterval
 	} else if current.MeteredCount == 0 && current.Preference == 0 {
 		return
@@ -96,12 +99,20 @@ func (p *Planner) seekCheaperPath(now mesh.Time, group *Group, current *Candidat
 		plan.Search = SearchBetter
 	}
 	ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c Candidate) bool {
-		isUncertain := c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount
+		isUncertain := c.isFallback() && (c.Estimate.SampleCount < minFallbackSampleCount || isLossy && mayShareLoss(current, &c))
 		if isUncertain && isWorthwhile(c) && len(plan.Boosts) < maxBoostCount {
 			plan.Boosts = append(plan.Boosts, c.PathState)
 		}
 		return isUncertain
 	})
+}
+
+// mayShareLoss reports whether the samples of target have yet to show that it lacks the loss of current.
+// Its mean, and so its cost, discounts losses that may be chance.
+func mayShareLoss(current, target *Candidate) bool {
+	estimate := target.Estimate
+	return estimate.SampleCount < minLossFreeSampleCount ||
+		estimate.Lower.LossPercent == 0 && estimate.Upper.LossPercent > current.Estimate.Lower.LossPercent/4
 }
 
 // isLossCostly reports whether flowPolicy has no loss limit, and its cost function would rather pay for cellular than stay on current.

@@ -2,6 +2,7 @@ package selector_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,5 +171,32 @@ func TestReviewIsRepeatable(t *testing.T) {
 	})
 	for range 3 {
 		expectOutcome(t, "repeated review", planner.Review(now, group), outcome{reason: mesh.ReasonSLABreach, target: isp2})
+	}
+}
+
+func TestFlowWithoutSLALeavesLossOnlyForAFallbackThatLacksIt(t *testing.T) {
+	withoutSLA, err := policy.Compile(1, policy.Spec{Name: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	withOwnLoss := func(s *selector.PathState) {
+		s.Estimate.Lower.LossStddevPercent, s.Estimate.Mean.LossStddevPercent = 1, 1
+	}
+	withChanceLoss := func(s *selector.PathState) { s.Estimate.Upper.LossPercent = 5 }
+	for name, testCase := range map[string]struct {
+		target         selector.PathState
+		expectedReason mesh.Reason
+	}{
+		"six samples":         {newPath(lte, 20, withSampleCount(6)), mesh.ReasonPending},
+		"loss may be chance":  {newPath(lte, 20, withChanceLoss), mesh.ReasonPending},
+		"enough good samples": {newPath(lte, 20, withSampleCount(20)), mesh.ReasonLowerCost},
+	} {
+		group := newGroup(withoutSLA, 0, paths{newPath(isp, 20, withLoss(12, 15), withOwnLoss), testCase.target})
+		group.IsReviewDue = true
+		plan := newPlanner().Review(now, group)
+		isSampled := slices.Contains(listPaths(plan.Boosts), lte)
+		if plan.Reason != testCase.expectedReason || isSampled != (plan.Reason == mesh.ReasonPending) {
+			t.Errorf("%s: reason %v and boost %t, expected reason %v, and a boost until the move", name, plan.Reason, isSampled, testCase.expectedReason)
+		}
 	}
 }

@@ -176,7 +176,11 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 		s.renewSlowAlternatives(now, u)
 		return
 	}
-	isReviewDue := s.drawReview()
+	reviewInterval := selector.ReviewInterval
+	if s.strategy == selector.StrategyDefault && u.hasHeavyLoss(now, &current) {
+		reviewInterval /= 4 // The search, the samples of a fallback and the move each wait for a review.
+	}
+	isReviewDue := s.drawReview(reviewInterval)
 	if isReviewDue || u.needsEveryTick || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
 		s.stepGroups(now, u, isReviewDue, func(*flow.Group) bool { return true })
 	}
@@ -224,7 +228,7 @@ func (s *Steering) stepFailingPaths(now mesh.Time) {
 	for _, isCritical := range [...]bool{true, false} {
 		for _, u := range s.failing {
 			if u.isStepDue {
-				s.stepGroups(now, u, s.drawReview(), func(group *flow.Group) bool { return group.Policy.IsCritical() == isCritical })
+				s.stepGroups(now, u, s.drawReview(selector.ReviewInterval), func(group *flow.Group) bool { return group.Policy.IsCritical() == isCritical })
 			}
 		}
 	}
@@ -246,7 +250,7 @@ func (s *Steering) claimStep(now mesh.Time, u *pathInUse) bool {
 	return true
 }
 
-// drawReview returns true in one tick of each selector.ReviewInterval, on average.
-func (s *Steering) drawReview() bool {
-	return s.random.Int64N(int64(selector.ReviewInterval)) < int64(s.elapsed)
+// drawReview returns true in one tick of each interval, on average.
+func (s *Steering) drawReview(interval time.Duration) bool {
+	return s.random.Int64N(int64(interval)) < int64(s.elapsed)
 }

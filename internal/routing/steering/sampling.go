@@ -25,13 +25,16 @@ func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selecto
 	}
 }
 
-// hasUncertainHeavyLoss reports whether flows without a loss limit may leave the path of u
-// for its cost once more samples have raised the lower bound of its loss.
+// hasUncertainHeavyLoss reports whether hasHeavyLoss, and the flows need more samples to raise the lower bound of that loss.
 func (u *pathInUse) hasUncertainHeavyLoss(now mesh.Time, path *selector.PathState) bool {
-	const heavyLossPercent, certainShare = 8, 0.8
-	mean, lower := path.Estimate.Mean.LossPercent, path.Estimate.Lower.LossPercent
-	return u.strictest.LossPercent >= policy.NoLossLimit && mean > heavyLossPercent && lower < certainShare*mean &&
-		!u.monitor.IsFallback() && !u.monitor.IsStreaming(now) &&
+	const certainShare = 0.8
+	return path.Estimate.Lower.LossPercent < certainShare*path.Estimate.Mean.LossPercent && u.hasHeavyLoss(now, path) && !u.monitor.IsStreaming(now)
+}
+
+// hasHeavyLoss reports whether flows without a loss limit may leave the path of u for the cost of its loss.
+func (u *pathInUse) hasHeavyLoss(now mesh.Time, path *selector.PathState) bool {
+	const heavyLossPercent = 8
+	return u.strictest.LossPercent >= policy.NoLossLimit && path.Estimate.Mean.LossPercent > heavyLossPercent && !u.monitor.IsFallback() &&
 		slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasMovableFlow(now) })
 }
 
