@@ -207,3 +207,9 @@ func (m *Monitor) StallDuration() time.Duration { return m.shard.stallDuration }
 
 // RecoveryTime returns the end of the path's latest outage, which may have preceded its first answer, or 0.
 func (m *Monitor) RecoveryTime() mesh.Time { return m.recoveryTime }
+
+// IsRecoveryUnconfirmed reports whether the only sign of that end is an echo that the peer has held.
+// The two directions may then have delivered one after the other, and never together.
+func (m *Monitor) IsRecoveryUnconfirmed() bool {
+	return m.lastRoundTripTime < m.recoveryTime && m.answerTime.Sub(m.lastRoundTripTime) > schedulingMargin
+}

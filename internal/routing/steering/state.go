@@ -95,11 +95,17 @@ func (s *Steering) describePathInUse(now mesh.Time, u *pathInUse) selector.PathS
 	return s.describeMonitor(now, u.monitor)
 }
 
-// describePaths returns the states of the monitored paths to sites. They are valid until the next call, or one of describeGroup.
+// describePaths returns the states of the monitored paths to sites, for a new flow. They are valid until the next call, or one of describeGroup.
 func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID) []selector.PathState {
 	s.states = s.states[:0]
 	for _, site := range sites {
 		s.states = s.appendPathStates(s.states, now, site)
+	}
+	for index := range s.states {
+		// A failure that only changes its direction has not ended (P3), so the path needs another round trip.
+		if state := &s.states[index]; state.RecoveryTime > state.LastRoundTripTime && s.prober.MonitorPath(state.Path).IsRecoveryUnconfirmed() {
+			state.LastRoundTripTime = min(state.LastRoundTripTime, now.Add(-mesh.MaxRoundTripAge))
+		}
 	}
 	return s.states
 }

@@ -1,0 +1,54 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// The target holds the echo of a probe from before the outbound fault, and delivers it after the inbound one.
+func TestNoFlowStartsOnALineWhoseFailureChangesDirection(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
+		f := newFixtureWithInventory(t, configtest.NewInventory(7), policy.Spec{Name: "private", Transports: []policy.Transport{policy.TransportPrivate}})
+		f.source.Impairments[mpls] = addDelay(100 * time.Millisecond)
+		f.openSettledFlow(toTarget, "default")
+		dropsInbound, dropsOutbound := true, false
+		f.source.Impairments[mpls] = func(isOutbound bool) (time.Duration, bool) {
+			return 100 * time.Millisecond, isOutbound && dropsOutbound || !isOutbound && dropsInbound
+		}
+		f.RunFor(4*time.Second + offset)
+		info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: toTarget, Policy: f.source.Config().Policies.ByName("private")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.RunFor(time.Second)
+		dropsOutbound = true
+		f.RunFor(200 * time.Millisecond)
+		dropsInbound = false
+		f.RunFor(4 * time.Second)
+		if decision := f.decisions[info.ID]; decision.Reason != mesh.ReasonUnreachable {
+			t.Errorf("offset %v: decision %+v, expected unreachable", offset, decision)
+		}
+	}
+}
+
+func TestWaitingFlowStartsSoonAfterAnInboundFailureEnds(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
+		f := newFixture(t)
+		f.openSettledFlow(toTarget, "default")
+		for _, uplink := range []mesh.UplinkIndex{mpls, isp, lte} {
+			f.source.Impairments[uplink] = func(isOutbound bool) (time.Duration, bool) { return 0, !isOutbound }
+		}
+		f.RunFor(4*time.Second + offset)
+		id := f.requestFlow(toTarget, 0)
+		f.RunFor(time.Second)
+		f.source.Impairments[mpls] = nil
+		f.waitUntil(time.Second, "a path", func() bool { return f.decisions[id].Path.Site != 0 })
+	}
+}
