@@ -290,3 +290,25 @@ func TestRequestsOnIdlePathLeaveTokensForPathsWithFlows(t *testing.T) {
 func (*tunnelEnd) IsBusy(mesh.Path) bool { return false }
 
 func (*tunnelEnd) HasBacklog(mesh.SiteID) bool { return false }
+
+// The request of the running test has left before the flow, so its answer announces no further probe.
+func TestFailureShowsSoonOnAPathThatGotItsFirstFlowDuringATest(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	prober, monitor := f.receiver.prober, f.receiver.monitor
+	runWithoutData := func(duration time.Duration) {
+		for range duration / tickInterval {
+			f.runTick(0, 0)
+		}
+	}
+	prober.SetFlowRate(f.now, monitor, RateNone)
+	runWithoutData(3 * time.Second)
+	prober.Test(f.now, monitor)
+	prober.Advance(f.now)
+	prober.SetFlowRate(f.now, monitor, RateNormal)
+	runWithoutData(tickInterval)
+	f.sender.isLinkDown, f.receiver.isLinkDown = true, true
+	runWithoutData(time.Second)
+	if state := monitor.State(); state < StateDown {
+		t.Errorf("state %v 1 s after the failure, expected %v", state, StateDown)
+	}
+}

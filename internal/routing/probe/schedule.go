@@ -83,6 +83,9 @@ func (p *Shard) SetBaseRate(monitor *Monitor, rate Rate) {
 // SetFlowRate sets the rate that the flows owned on the path need. RateNone means that there are none.
 func (p *Shard) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
 	if rate != RateNone && monitor.getRate(now) < RateNormal {
+		if monitor.state == StateAlive && !monitor.IsSuspect() && !monitor.IsOverdue(now) {
+			monitor.test = test{} // Its request has not asked the peer for probes.
+		}
 		p.Test(now, monitor) // Until the peer announces its next probe, a failure would show too late for a failover.
 	}
 	if !monitor.isInUse() {
