@@ -76,6 +76,7 @@ func TestFailureAtTheEndOfARelaysPauseIsExpectedToRestartTheWait(t *testing.T) {
 func checkFailoverBehindHeldPackets(t *testing.T, holdDuration time.Duration) error {
 	t.Helper()
 	f, id := newTwoPathFixture(t, 4, 10*time.Millisecond)
+	f.applyEdit("update policy two-paths cost=latency_ms") // The held packets count as lost, which must not move the flow first.
 	f.source.SetDataPlane(steadyDataPlane{&f.Now})
 	packetCount := 0
 	f.source.Impairments[mpls] = func(isOutbound bool) (time.Duration, bool) {
