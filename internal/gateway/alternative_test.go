@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -103,6 +104,28 @@ func TestNewFlowsTakeCellularInsteadOfADrainedUplink(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+	}
+}
+
+func TestFlowLeavesADrainedUplinkForLossyCellular(t *testing.T) {
+	t.Parallel()
+	for _, lineLoss := range []float64{0, 0.05} {
+		f := newFixture(t)
+		failUplinks(f.source, isp)
+		id := f.openSettledFlow(toTarget, "voice")
+		f.source.Impairments[lte] = addLoss(0.15)
+		for path := range f.source.Prober().Tunnels(f.target.Site) {
+			if path.Local == lte { // Other flows on cellular would measure it.
+				f.source.Prober().SetBaseRate(f.source.Prober().MonitorPath(path), probe.RateIntense)
+			}
+		}
+		f.RunFor(mesh.MaxMeasurementAge)
+		f.source.Impairments[mpls] = addLoss(lineLoss)
+		f.RunFor(mesh.MaxMeasurementAge)
+		f.expectMoveCount(0)
+		f.source.SetUplinkDrained(f.Now, mpls, true)
+		f.waitUntil(6*time.Second, "the end of the drain", func() bool { return len(f.moves) > 0 })
+		f.expectDecision(id, lte, mesh.ReasonDrain)
 	}
 }
 

@@ -3,6 +3,7 @@ package selector
 import (
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
@@ -21,6 +22,11 @@ func (g *Group) LocateFault() Fault {
 	}
 	isUnexplained := faulty.Estimate.Mean.LossPercent > limitPercent && !faulty.Estimate.LossScope.IsUplink() && !MayCongest(faulty)
 	return Fault{faulty: faulty, isInCore: isUnexplained && slices.ContainsFunc(g.listAlternatives(), isLossyDisjointTunnel)}
+}
+
+// IsDrainOverdue reports whether the present path is drained, and the wait for an alternative without a fault has ended.
+func (g *Group) IsDrainOverdue(now mesh.Time) bool {
+	return g.getCurrent().IsDrained && now.Sub(g.BreachTime) >= comparisonTimeout
 }
 
 // MayAffect reports whether path crosses a link on which the fault may be.

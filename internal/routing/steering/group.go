@@ -143,6 +143,10 @@ func (s *Steering) comparePaths(now mesh.Time, group *selector.Group) {
 		if index > 0 && !path.IsReady(now) {
 			continue
 		}
+		if index > 0 && group.IsDrainOverdue(now) { // Any path is better than one that is about to be unplugged.
+			path.Comparison = estimator.ComparisonUnaffected
+			continue
+		}
 		switch monitor := s.prober.MonitorPath(path.Path); {
 		case monitor == nil:
 		case faulty.Mean.LossPercent > sla.LossPercent && index == 0: // A path is affected at half of the fault's loss.
