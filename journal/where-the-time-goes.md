@@ -1,0 +1,59 @@
+# Where the time goes
+
+The main job is to keep every flow on a working path while links and sites fail. In [its scenario](reference/main-job.yaml), a region's trunk fails, a data center
+loses power and the busiest trunk fails, under one edit a second. **The largest size given was one machine with 32 cores** (virtual AMD EPYC, 128 GiB, one disk).
+So the full size, 3,000 gateways, is simulated, and real processes ran at 683 and 310. All figures are of `268be96` with seed 101, from valid runs without a violation.
+
+Times are in ms from the fault or the request. A cell is *gateways: half / 90% / last (+ long tail)*, and [the last of a second run].
+A split is the percentage of time up to the 90% mark spent on *computing / sending and receiving / fsync / waiting for a core / asleep*.
+Counts in the last column are of the simulated gateways beyond 90%.
+
+| Phase | Limit | Simulated, 3,000 | Real processes, 683 | Split | Real processes, 310 | Split | Why the last were last |
+|---|--:|---|---|---|---|---|---|
+| **Trunk:** first path `down` | 44 | Not recorded | 218: 297 / 462 / 863 (+401) [2542] | 1.2 / 0.3 / 0.7 / 2.1 / 96 | 100: 223 / 407 / 716 (+309) | 1.1 / 0.3 / 0.4 / 1.1 / 97 | Waiting for probes to time out. At 683 the last was also 19% in the run queue |
+| Critical flows moved | 44 | 492: 1286 / 1625 / 1946 (+321) | 112: 1363 / 1709 / 1893 (+184) [3186] | 1.9 / 0.4 / 8.8 / 20.9 / 68 | 50: 1340 / 1623 / 1727 (+104) | 1.9 / 0.3 / 1.7 / 3.3 / 93 | All 50 had a second path, which carries the flow meanwhile. Only 20 critical flows left their SLA, for at most 540 ms |
+| Other flows moved | 44 | 883: 1505 / 1998 / 2785 (+787) | 191: 1500 / 2002 / 2165 (+163) [3174] | 1.8 / 0.3 / 10.1 / 23.5 / 64 | 89: 1491 / 1983 / 2145 (+162) | 1.6 / 0.3 / 2.2 / 3.2 / 93 | More work: a median of 7 flows against 2, each of which waits up to 2.1 s. The last was in its dwell time (2.8 s) |
+| Far ends followed | 106 | 859: 1429 / 1920 / 2804 (+884) | 222: 1418 / 1805 / 2186 (+381) [3217] | 2.2 / 0.4 / 8.5 / 20.2 / 69 | 101: 1477 / 1841 / 2164 (+323) | 2.0 / 0.4 / 1.8 / 3.2 / 93 | Waiting for the owner: a binding follows its move by 19 ms (p99 60) |
+| **Dark data center:** first path `down` | 20 | Not recorded | 170: 426 / 694 / 3210 (+2516) [509] | 1.5 / 0.4 / 15.9 / 50.8 / 31 | 70: 200 / 238 / 299 (+61) | 1.2 / 0.2 / 0.4 / 1.1 / 97 | A slower machine: at 683, half of the time went to the run queue |
+| Flows moved to another site | 3014 | 628: 3196 / 3351 / 4150 (+799) | 170: 3544 / 3945 / 7093 (+3148) [4605] | 1.8 / 0.3 / 15.1 / 38.0 / 45 | 69: 3303 / 3456 / 3524 (+68) | 1.6 / 0.2 / 2.1 / 3.5 / 93 | `failover_delay`. The last was placed on the dead site after the fault. At 683, the last was 36% in the run queue |
+| The other sites followed | 3028 | 4: 3450 / 4133 / 4133 (+0) | 3: 6232 / 6767 / 6767 (+0) [4594] | 26.1 / 6.9 / 4.3 / 69.7 / 0 | 4: 3428 / 3508 / 3508 (+0) | 12.3 / 2.5 / 0.5 / 6.7 / 78 | Waiting for the last owner |
+| **Busiest trunk:** first path `down` | 48 | Not recorded | 574: 263 / 431 / 1008 (+577) [1383] | 1.4 / 0.3 / 0.6 / 2.0 / 96 | 265: 189 / 315 / 668 (+353) | 1.4 / 0.3 / 0.4 / 1.4 / 96 | A slower machine: at 683, the last was 69% in the run queue |
+| Critical flows moved | 49 | 1574: 1293 / 1504 / 1742 (+238) | 364: 1376 / 1603 / 1789 (+186) [1989] | 1.8 / 0.3 / 9.8 / 23.8 / 64 | 185: 1307 / 1578 / 1750 (+172) | 1.5 / 0.3 / 1.8 / 3.9 / 92 | All 158 had a second path. No critical flow left its SLA |
+| Other flows moved | 49 | 2448: 1689 / 2042 / 2759 (+717) | 566: 1619 / 2059 / 2267 (+208) [3511] | 1.9 / 0.3 / 11.3 / 27.5 / 59 | 261: 1722 / 2082 / 2185 (+103) | 1.6 / 0.3 / 1.9 / 3.6 / 93 | The same waits. The last was in its dwell time |
+| Far ends followed | 149 | 985: 1429 / 1886 / 2783 (+897) | 222: 1439 / 1847 / 2348 (+501) [3537] | 2.5 / 0.5 / 10.0 / 24.5 / 62 | 99: 1486 / 1970 / 2252 (+282) | 2.0 / 0.4 / 1.9 / 4.0 / 92 | Waiting for the owner: 21 ms (p99 71) |
+| **Edit,** request until applied: median of 45 | 45 | 2999: 151 / 162 / 218 (+56) | 682: 357 / 449 / 509 (+60) [560] | 1.8 / 0.3 / 25.5 / 48.4 / 24 | 309: 190 / 195 / 206 (+11) | 1.8 / 0.2 / 12.4 / 4.8 / 81 | Distance: Europe has 111 of the last 300. At 683, all share one disk |
+| Slowest of the 45 | 45 | 2999: 174 / 212 / 336 (+124) | 682: 981 / 1140 / 1205 (+65) [1057] | 1.6 / 0.3 / 77.3 / 43.4 / 0 | 309: 362 / 395 / 407 (+12) | 1.8 / 0.2 / 27.6 / 6.5 / 64 | A fault: 255 of the last 300 are in the region whose data center had just restarted. At 683, fsync |
+| **One flow open:** p50 / p99 / max | One fsync | 2.2 / 4.2 / 2751 | 4.1 / 300 / 2940 | fsync: 2.8 / 206 ms | 1.9 / 42 / 3467 | fsync: 0.8 / 18 ms | 723 of the 806 opens over 10 ms, of 179,044, had no fresh measurement and waited for a test |
+| **One edit's reply:** p50 / p99 | 123 / 164 | 141 / 182 | 154 / 284 | | 142 / 306 | | Round trips. With 45 edits, p99 is the maximum |
+
+**The limit** is the network's, for the last gateway. Silence shows one one-way delay after a failure, the far end needs another, and a change of site needs the 3 s of `failover_delay`.
+An edit must reach the leader, a quorum and the farthest gateway. These use the shortest delay seen on each tunnel, which jitter makes optimistic. The reply's limit is the report's `commit_floor_ms`.
+
+**The split** comes from each thread's `schedstat` every 100 ms, `perf` stack samples and ext4's fsync tracepoints. Threads overlap, so it can exceed 100%. *Asleep* is the remainder, a wait for a timer or a packet.
+Not measured: which of those two, any split or detection time in the simulation, and real packets (data traffic is modelled). Flows that ended before they moved are left out: 4% to 25% at 3,000.
+
+```sh
+make build
+bin/pathmesh-lab run journal/reference/main-job.yaml --seed 101 --simulate --output out
+sudo journal/reference/phases.py record out bin/pathmesh-lab run journal/reference/main-job.yaml --seed 101 --scale 0.225    # or 0.1
+sudo journal/reference/phases.py analyze out    # after either
+```
+
+## Limits and hard cases
+
+- **More processes.** Without the profiler, single runs of 310, 461, 683 and 853 were valid, and those of 937 and 1,021 were not. The cores that run gateways ran out: about 91% busy in the busiest second at 853,
+  98% at 937 and 100% at 1,021, where flow events came 10.7 s late. With the profiler, 0 of 3 runs were valid at 853, and 2 of 3 at 683 and at 310. The machine's host had other tenants.
+  Four of those seven invalid runs also reported violations, up to 732 of the dwell time. Such verdicts prove nothing, and were not traced.
+- **A carrier fails everywhere** (`carrier-outage`, simulated, 3,000): no violation. Critical flows recover in 344 ms (p99 891). All flows take 1,275 ms (p99 5,788), and the slowest 31.8 s:
+  it moved to cellular after 1.4 s, missed its SLA there and moved again when its dwell time ended.
+- **`uplink-failure-with-edits`** (real, 310, 50 inventory edits): 3 of 3 runs valid, with no violation. No critical flow left its SLA; the others' p99 was 2.1 to 2.2 s.
+- **A hub restarts under a quota** of twice its steady CPU time (real, about 300): two valid runs, with no violation and no failover from 10 s after the repair. A third was invalid.
+
+## What stands in the way
+
+Timers do, and computation does not: at 310, gateways compute for 2% of a trunk's failover and sleep for over 90%. They detect it in 0.2 s, which is 4 to 5 times the limit.
+Flows that are not critical then wait until about 2 s, because a filling queue [looks the same](../docs/design/measurement.md#a-failover). On one machine the shared disk comes next: every gateway syncs every version.
+
+The fixes since `a5dadaf` have a cost (real, 310, alternating, two valid runs of three for each). Half of the gateways have moved their other flows off the trunk after 1.5 s instead of 0.5 to 0.6 s.
+After the busiest trunk fails, the p99 of all flows' recovery is 5.4 to 5.5 s instead of 1.9 s, although the last move is no later; that was not traced. The median open takes 1.9 to 2.3 ms instead of 0.5,
+and a branch 1.4% to 1.6% of a core instead of 1.0% to 1.1%. In return, the slowest critical flow recovers from the dark data center in 3.5 s, where `a5dadaf` left it for the whole 12 s.
