@@ -10,6 +10,6 @@ Nor were the routes to the peers read meanwhile, so an interface that began to l
 **Fix.** The guard file lists the loopback ports' addresses, and such a port stays one while its address is missing.
 A first fix kept a former LAN only if it had the best route into the site, which failed when that route was missing too.
 
-**Cost.** One optional field in the guard file, which older releases ignore. If the carrier's routes are missing too, a LAN with the best default route is cut off until they and the address are back.
+**Cost.** One optional field in the guard file, which older releases ignore. If the carrier's routes are missing too, a LAN with the best default route is cut off until they are back.
 
 **Tests.** The two cases of `TestLANOfALoopbackPortOutlastsFaultsElsewhere` without the LAN's route, and `TestFormerLANThatLeadsToPeersIsAnUplinkWhileTheLoopbackAddressIsMissing`, failed with only the first fix.

@@ -87,10 +87,16 @@ func (h *hostState) hasDefaultRoute(link uplink.Link) bool {
 }
 
 // leadsToSite reports whether link has an address of the site or, as a transit link, the best route to a part of its prefixes.
-// While an uplink's address is missing, such a route may be from that uplink's new interface.
+// While an uplink's address is missing, such a route may be from that uplink's new interface. A summary counts only while no
+// default route makes an uplink, because a loopback port's backup carrier has one too.
 func (h *hostState) leadsToSite(link uplink.Link, own prefixSet) bool {
-	acceptsRoute := h.loopbackPorts != nil || h.tracksTransitLinks && !h.isAddressMissing
-	return h.hasSiteAddress(link.Index, own) || acceptsRoute && h.hasSiteRoute(link, own)
+	switch {
+	case h.hasSiteAddress(link.Index, own):
+		return true
+	case h.loopbackPorts != nil:
+		return h.hasSiteRoute(link, own)
+	}
+	return h.tracksTransitLinks && !h.isAddressMissing && (h.hasSiteRoute(link, own) || h.hasSummaryRoute(link, own))
 }
 
 func (h *hostState) hasSiteRoute(link uplink.Link, own prefixSet) bool {

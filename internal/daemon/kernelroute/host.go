@@ -119,7 +119,7 @@ func (h *hostState) resolveBindings(mainRoutes []rtnl.Route, isLAN map[int]bool)
 	}
 	isAddressPort := func(binding uplink.Binding) bool { return binding.Interface == "" && binding.DependsOnLinks() }
 	h.tracksTransitLinks = hasLoopbackPort || unboundPortCount == 0 && slices.ContainsFunc(h.bindings, isAddressPort)
-	h.retainedUplinks = h.listRetainedUplinks(!h.isAddressMissing && !h.isCatchingUp)
+	h.retainedUplinks = h.listRetainedUplinks()
 	isCandidate = make(map[int]bool)
 	mayUseLAN := unboundPortCount > 0 && h.countUnboundUplinks(mainRoutes) < unboundPortCount
 	for _, link := range h.links {
@@ -180,15 +180,16 @@ func (h *hostState) countUnboundUplinks(mainRoutes []rtnl.Route) int {
 
 // listRetainedUplinks returns the names of the former uplinks that still count. An interface that has lost its address, its default
 // route or its inventory entry still leads to a carrier. So only one that an address of the site shows to be a LAN is released.
-func (h *hostState) listRetainedUplinks(mayRelease bool) []string {
+// So is a former LAN, which markFormerLANs judges anew.
+func (h *hostState) listRetainedUplinks() []string {
 	if h.previous == nil {
 		return nil
 	}
 	own := newPrefixSet(h.previous.Inventory.listOwnPrefixes())
 	return slices.DeleteFunc(slices.Clone(h.previous.Underlay.Interfaces), func(name string) bool {
 		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
-		isLAN := h.hasSiteAddress(link.Index, own) || h.tracksTransitLinks && slices.Contains(h.previous.LANInterfaces, name)
-		return mayRelease && exists && isLAN && h.cleartextPrefixes[name] == nil
+		isLAN := h.hasSiteAddress(link.Index, own) && !h.isAddressMissing || h.tracksTransitLinks && slices.Contains(h.previous.LANInterfaces, name)
+		return !h.isCatchingUp && exists && isLAN && h.cleartextPrefixes[name] == nil
 	})
 }
 

@@ -20,8 +20,11 @@ func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 			return rtnl.GetFamily(route.Prefix) == rtnl.GetFamily(address) && route.Prefix != address && !route.Prefix.Addr().IsLinkLocalUnicast() &&
 				usesLink(route.NextHops, link)
 		}
+		// A bridge that has a router is a carrier's, whose port is missing.
+		isRouter := func(nextHop rtnl.NextHop) bool { return nextHop.LinkIndex == link.Index && nextHop.Gateway.IsValid() }
+		isDummy := link.IsDummy && !slices.ContainsFunc(mainRoutes, func(route rtnl.Route) bool { return slices.ContainsFunc(route.NextHops, isRouter) })
 		wasLoopback := !hasLink && h.previous != nil && slices.Contains(h.previous.LoopbackAddresses, binding.Address.Addr())
-		if wasLoopback || link.IsLoopback || link.IsDummy || slices.Contains(link.Addresses, address) && !slices.ContainsFunc(mainRoutes, leavesByLink) {
+		if wasLoopback || link.IsLoopback || isDummy || slices.Contains(link.Addresses, address) && !slices.ContainsFunc(mainRoutes, leavesByLink) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -43,6 +43,7 @@ func TestTransitLinkOutlastsAMissingAddress(t *testing.T) {
 		for name, steps := range map[string][]string{
 			"with its routes":        {deleteAddress, addAddress},
 			"during it":              {deleteAddress},
+			"routes flap during it":  {deleteAddress, deleteSiteRoute, addSiteRoute},
 			"routes return first":    {deleteRoutes, deleteAddress, addDefaultRoute, addSiteRoute, addAddress},
 			"address returns first":  {deleteAddress, deleteRoutes, addAddress, addDefaultRoute, addSiteRoute},
 			"address returns second": {deleteAddress, deleteRoutes, addDefaultRoute, addAddress, addSiteRoute},
@@ -56,6 +57,36 @@ func TestTransitLinkOutlastsAMissingAddress(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestLANAddressFlapsWhileAnUplinksAddressIsMissing(t *testing.T) {
+	installer, checkDelivery := startLoopbackPort(t, "isp", "route add ::/0 via fe80::2 dev lan")
+	applySteps(t, installer, "address delete 192.0.2.6/32 dev isp", "address delete 10.0.6.1/24 dev lan", "address add 10.0.6.1/24 dev lan")
+	if err := checkDelivery(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTransitLinkWithASummaryOutlastsFaultsOfABridgedUplink(t *testing.T) {
+	const removePort, addPort = "link set isp nomaster", "link set isp master wan"
+	const addCarrierRoute = "route add default via 198.19.6.1"
+	for name, testCase := range map[string]struct {
+		initialCommands string
+		steps           []string
+	}{
+		"no port at the first start": {removePort, []string{addPort}},
+		"no port and no route":       {addPort, []string{removePort, "route delete default via 198.19.6.1", addPort, addCarrierRoute}},
+		"no address":                 {addPort, []string{"address delete 192.0.2.6/32 dev wan"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			installer, checkDelivery := startLoopbackPort(t, "wan", addTransitLinks+addDefaultRoute+"route add 10.0.0.0/16 via 192.168.251.2\n"+
+				"address flush dev isp\nlink add wan up type bridge\naddress add 198.19.6.2/24 dev wan\n"+addCarrierRoute+"\n"+testCase.initialCommands)
+			applySteps(t, installer, testCase.steps...)
+			if err := checkDelivery(); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
