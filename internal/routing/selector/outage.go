@@ -24,6 +24,10 @@ func watchOutage(now mesh.Time, group *Group, plan *Plan) {
 	if current := group.getCurrent(); current.Liveness != LivenessFailed {
 		plan.Tests = append(plan.Tests, current)
 	}
+	// A path that is suspected again at once is never seen up, and the timers do not restart.
+	if current := group.getCurrent(); current.LastRoundTripTime > group.StartTime {
+		group.ReachableTime = max(group.ReachableTime, min(now, current.AnswerTime.Add(current.Timeout)))
+	}
 	// The path gets one more timeout when its site answers again, because whatever repaired another path may have repaired it.
 	if group.Site.ReturnTime > max(group.StartTime.Add(time.Second), group.FirstAnswerTime) {
 		group.FirstAnswerTime, plan.RetestsCurrent = now, true

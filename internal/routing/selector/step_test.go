@@ -193,3 +193,17 @@ func findProblem(group *selector.Group, decision mesh.Decision, isUrgent bool) s
 	}
 	return ""
 }
+
+// One test of the path followed another, so no step saw it up, although it completed a round trip 0.5 s after the first miss.
+func TestFailoverDelayCountsFromTheLastRoundTripOfASuspectPath(t *testing.T) {
+	expectedByAge := map[time.Duration]mesh.Reason{3200 * time.Millisecond: mesh.ReasonPending, 3700 * time.Millisecond: mesh.ReasonPathFailed}
+	for age, expected := range expectedByAge {
+		current := newPath(mpls, 30, withLiveness(selector.LivenessFailed), withRoundTripAge(age-500*time.Millisecond))
+		group := newGroup(bulk, age, paths{current})
+		withService(group)
+		group.FirstAnswerTime = subtractAge(time.Second) // of the other site
+		if _, plan := newPlanner().Step(now, *group); plan.Reason != expected {
+			t.Errorf("reason %v %v after the first miss, expected %v", plan.Reason, age, expected)
+		}
+	}
+}
