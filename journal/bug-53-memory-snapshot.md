@@ -34,7 +34,7 @@ It must still travel: to A with a heartbeat, back with the next response, and to
 
 **Without a leader**, each Raft message that a replica receives adds a step to its value, so its pre-votes expose it too. A step ranks below any later heartbeat.
 A resumed replica can regain its steps by exchanging as many messages with a replica that lacks the evidence, before it hears the one that has it. It cannot regain a heartbeat.
-The cost is a write to the runtime directory for each such message, so `TestReplicaWithoutQuorumWritesNothing` now compares the data directory alone.
+The cost is a write to the runtime directory for each such message, so `TestReplicaWithoutQuorumWritesNothing` now counts only the writes to the data directory.
 
 **Open, no time.** That regain, and probes that A sent after t, within the window or without any Raft message. The proof does not cover them, and using probes as evidence was not tried.
 It could only shorten the window: the network may drop them all, which is execution 2 again.

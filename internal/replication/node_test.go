@@ -35,6 +35,7 @@ type node struct {
 	genesis        *config.Config
 	disk           *store.Memory
 	diskError      error   // fails every write to the data directory
+	writeCount     int     // of the data directory
 	trafficPeers   []*node // probed in addition to relays and replicas
 	appliedVersion uint64  // the highest on which any process of the node routed
 
@@ -182,6 +183,7 @@ func (p *process) Submit(job func() error, onDone func(now mesh.Time, err error)
 }
 
 func (p *process) ReplaceFile(name string, data []byte) error {
+	p.node.writeCount++
 	if p.node.diskError != nil {
 		return p.node.diskError
 	}
@@ -189,6 +191,7 @@ func (p *process) ReplaceFile(name string, data []byte) error {
 }
 
 func (p *process) WriteBoundFile(name string, data []byte) error {
+	p.node.writeCount++
 	if p.node.diskError != nil {
 		return p.node.diskError
 	}
@@ -197,6 +200,7 @@ func (p *process) WriteBoundFile(name string, data []byte) error {
 
 // AppendFile leaves the data in the file even if it fails, as a failed fsync does.
 func (p *process) AppendFile(name string, offset int, data []byte) error {
+	p.node.writeCount++
 	return errors.Join(p.Memory.AppendFile(name, offset, data), p.node.diskError)
 }
 

@@ -2,14 +2,12 @@ package replication_test
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -47,15 +45,10 @@ func TestReplicaWithoutQuorumWritesNothing(t *testing.T) {
 	c := newCluster(t, 6)
 	killNodes(c.nodes[2:5]...)
 	c.runFor(5 * time.Second)
-	readDataFiles := func() *store.Memory { // The runtime directory is in memory, and holds the replica's progress.
-		image := c.nodes[0].disk.CloneDevice()
-		image.ClearRuntime()
-		return image
-	}
-	before := readDataFiles()
+	previousCount := c.nodes[0].writeCount // It omits the runtime directory, which is in memory and holds the replica's progress.
 	c.runFor(time.Minute)
-	if !reflect.DeepEqual(readDataFiles(), before) {
-		t.Error("the data directory has changed, expected no write")
+	if count := c.nodes[0].writeCount - previousCount; count != 0 {
+		t.Errorf("%d writes to the data directory, expected 0", count)
 	}
 }
 
