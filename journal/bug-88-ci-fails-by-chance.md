@@ -33,6 +33,7 @@ The outlier was a fault of the product: [bug 320](bug-320-farther-data-center.md
 | Test | Seen | Cause |
 |---|---|---|
 | `TestFloodOfOneHostBlocksNoOtherHost` | At 7fe77fb | [Bug 445](bug-445-record-wait-backlog.md), fixed in the gateway |
+| `TestLargeTransferIsNotDoubled` | In about 1 of 200 runs on overloaded cores | The test's packets queued behind its SYN, which another goroutine was still releasing, and it read the counters too early. Its fixture now waits for that release |
 | `TestTransfersDoNotFailOverFromATrunkThatShrinks` | Once, at 7fe77fb | Inferred and not reproduced: the wait for a queue counted from an old round trip. 3308f88 changed that |
 | `TestDataCenterSurvivesLossOfGatewayOrItsPort` | Once, at 10866f1, at a load average of 90 | The backup saw its address 1.5 s late. Other tests' namespaces probably held the kernel's lock; that is not proven |
 

@@ -23,6 +23,13 @@ func newDuplicatingMesh(t *testing.T, second mesh.Path) *testMesh {
 	m := newTestMesh(t)
 	m.replaceSession(1, 1, 1)
 	m.client.transferPackets(m.server, newPacket(paymentTuple, ippacket.FlagSYN))
+	// Until another goroutine has finished releasing the SYN, later packets queue behind it, and injectPackets does not wait for them.
+	m.waitUntil("the release of the SYN", func() bool {
+		e := m.client.cache.findEntry(paymentTuple)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		return len(e.heldPackets) == 0
+	})
 	m.advanceTime(time.Second)
 	m.setClientPaths(directPath, mesh.SecondPath{Path: second})
 	return m
