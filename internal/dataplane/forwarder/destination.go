@@ -94,7 +94,11 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	state := f.control.owners[owner]
 	state.useTime = now
 	// A site that still carries the host's packets fails its check for another reason, and the hosts of other sites may not know the flow.
-	return !state.hasLeft && (state.unhealthyTime == 0 || e.control.remoteStartTime > state.unhealthyTime.Add(-maxHealthReportDelay))
+	// The entry records that, because the site's restart or a change of another service renews unhealthyTime.
+	if state.unhealthyTime != 0 && e.control.startTime > state.unhealthyTime.Add(-maxHealthReportDelay) {
+		e.control.unhealthySite = site
+	}
+	return !state.hasLeft && (state.unhealthyTime == 0 || e.control.unhealthySite == site)
 }
 
 // findSessionSite returns the site of a service whose hosts know the flow of e, if one of its sites opened that flow, or 0.

@@ -67,6 +67,47 @@ func TestRepliesLeaveAnUnhealthyOwnerUnlessItStillCarriesTheFlow(t *testing.T) {
 	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
 }
 
+// A restart of the owner, or a change of another service's state there, renews its report.
+func TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened(t *testing.T) {
+	m := newTestMesh(t)
+	var unhealthyTime mesh.Time
+	m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
+	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
+	backup := m.addSite(2)
+	m.advanceTime(time.Minute)
+	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+	unhealthyTime = m.now
+	m.hub.openConnection(m.client, serviceTuple.Reverse())
+	for range 5 {
+		m.advanceTime(sweepInterval)
+	}
+	unhealthyTime = m.now
+	m.advanceTime(2 * sweepInterval)
+	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
+}
+
+// A new process cannot tell whether a flow is older than its owner's failure.
+func TestFlowThatTheLocalHostResumesStaysAtAnOwnerThatWasAlreadyUnhealthy(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
+	unhealthyTime := m.now
+	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
+	backup := m.addSite(2)
+	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+	m.advanceTime(time.Minute)
+	request := flow.Request{
+		Destination: mesh.Destination{Site: 3}, Policy: m.config.Policies.Default(), Tuple: serviceTuple.Reverse(), Lease: flow.Lease{Duration: time.Hour},
+	}
+	if _, err := m.hub.table.Open(m.now, request); err != nil {
+		t.Fatal(err)
+	}
+	m.advanceTime(time.Second)
+	for range 3 {
+		m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
+		m.advanceTime(sweepInterval)
+	}
+}
+
 func TestPacketsNeverShortenTheLeaseOfAClient(t *testing.T) {
 	m := newTestMesh(t)
 	info, err := m.client.table.Open(m.now, flow.Request{
