@@ -6,7 +6,8 @@
 
 **Cause.** The log's edits build on the export, which the log does not store.
 
-**Fix.** The error names both versions and the remedy, and the settings page states the rule. Nothing is lost: that export or a later one starts the gateway on its stored version.
-Storing a snapshot instead would let it start, and was not tried, because repairs and the former endpoints depend on what the log keeps. The script expects a start, so it still exits with 1.
+**Fixed: the message.** The error names both versions and the remedy, and the settings page states the rule. Nothing is lost: that export or a later one starts the gateway on its stored version.
 
-**Test.** `TestOriginalGenesisFileAfterAnExportIsRefusedWithTheRemedy` failed without the fix.
+**Open, not tried: the start.** Storing a snapshot instead would let it start, but repairs and the former endpoints depend on what the log keeps. The script expects a start, so it still exits with 1.
+
+**Test.** `TestOriginalGenesisFileAfterAnExportIsRefusedWithTheRemedy` failed without the fix, and has the expected failure.

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -195,7 +196,9 @@ func TestOriginalGenesisFileAfterAnExportIsRefusedWithTheRemedy(t *testing.T) {
 	c.waitUntilConverged(3 * time.Second)
 	killNodes(n)
 	n.genesis = c.genesis
-	checkError(t, n.startProcess(), "builds on version 2, but genesis_file has version 1")
+	err := n.startProcess()
+	checkError(t, err, "builds on version 2, but genesis_file has version 1")
+	knownbug.ExpectFailure(t, 559, err)
 	for _, n.genesis = range []*config.Config{export, c.branch().plane.Config()} {
 		startNodes(n)
 		n.waitForState(0, replication.StateConfirmed, 3)

@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -69,4 +70,20 @@ func TestVersionsAreExpectedToWaitForRelaysWhoseDisksHang(t *testing.T) {
 		relay.diskTime = c.now.Add(time.Hour)
 	}
 	knownbug.ExpectFailure(t, 555, c.checkEditsReach(branches))
+}
+
+func TestBranchThatWasStoppedHearsOfTheVersionThatItsRelaysCannotStore(t *testing.T) {
+	c, relays, branches := newClusterWithSeparateRelays(t)
+	for _, relay := range relays {
+		relay.diskError = errors.New("read-only file system")
+	}
+	killNodes(branches...)
+	c.runFor(5 * time.Second)
+	c.nodes[0].commitEdits(1)
+	c.runFor(5 * time.Second)
+	startNodes(branches...)
+	c.runFor(3 * time.Second)
+	for _, branch := range branches {
+		branch.waitForState(0, replication.StateConfirmed, 2)
+	}
 }

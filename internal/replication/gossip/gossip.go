@@ -83,7 +83,8 @@ type Gossip struct {
 	errorLog      updateErrorLog
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
-	failedVersion   uint64 // the newest signed version that could not be applied
+	failedVersion   uint64                   // the newest signed version that could not be applied
+	laggingPeers    map[mesh.SiteID]struct{} // see repeatFailedVersion
 	lostVersion     uint64
 	announcement    announcement
 	hasHeardNewSite bool // a site other than the replicas has stated version 1
@@ -106,7 +107,7 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{options: options, disk: disk, current: current, lostVersion: disk.lostVersion}
+	g := &Gossip{options: options, disk: disk, current: current, lostVersion: disk.lostVersion, laggingPeers: map[mesh.SiteID]struct{}{}}
 	g.served.bySite = map[mesh.SiteID]servedUpdate{}
 	g.initNeighbors(now)
 	g.initConfirmation(now, lossReason, disk.log.IsMarked())
@@ -133,6 +134,9 @@ func (g *Gossip) CheckUpgrade() error { return g.upgradeError }
 func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
 	if g.canRelyOnPushes(site, version) {
 		g.neighbors.upstreamProbeTime = now
+	}
+	if max(version, g.current.config.Version) < g.failedVersion && slices.Contains(g.current.config.HomeRelays(site), g.options.Site) {
+		g.laggingPeers[site] = struct{}{}
 	}
 	g.queryReturningReplica(now, site)
 	g.recordPeerVersion(now, site, version)

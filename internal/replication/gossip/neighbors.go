@@ -83,6 +83,9 @@ func (g *Gossip) advanceNeighbors(now mesh.Time) {
 		return
 	}
 	state.nextPollTime = now.Add(pollInterval)
+	if len(g.laggingPeers) > 0 {
+		g.repeatFailedVersion(now)
+	}
 	maps.DeleteFunc(state.subscriberExpiry, func(_ mesh.SiteID, expiry mesh.Time) bool { return now >= expiry })
 	if len(state.upstreamSites) == 0 || now.Sub(state.upstreamProbeTime) >= upstreamTimeout {
 		g.pollNeighbors(now)

@@ -24,7 +24,7 @@ func (g *Gossip) pushVersion(now mesh.Time, previousVersion uint64) {
 	}
 }
 
-// pushFailedVersion announces, once, a signed version that this gateway could not apply. Its push targets then seek another source.
+// pushFailedVersion announces a signed version that this gateway could not apply. Its push targets then seek another source.
 func (g *Gossip) pushFailedVersion(now mesh.Time, version uint64) {
 	if version <= g.failedVersion {
 		return
@@ -34,6 +34,14 @@ func (g *Gossip) pushFailedVersion(now mesh.Time, version uint64) {
 	for _, site := range g.listPushTargets(now) {
 		g.options.Network.SendReliable(now, site, message)
 	}
+}
+
+// repeatFailedVersion announces the failed version to the peers whose probes have stated an older one since the last call.
+func (g *Gossip) repeatFailedVersion(now mesh.Time) {
+	for _, site := range slices.Sorted(maps.Keys(g.laggingPeers)) {
+		g.sendReport(now, site, &wire.VersionReport{Version: g.failedVersion})
+	}
+	clear(g.laggingPeers)
 }
 
 func (g *Gossip) listPushTargets(now mesh.Time) []mesh.SiteID {
