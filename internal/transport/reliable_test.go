@@ -262,3 +262,25 @@ func TestLongMessageMayWaitForCriticalDataOnAnyPath(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnedRouteLeavesAMeteredUplinkAfterARepair(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectHomeRelays()
+	sender, receiver := network.getNode(branchA), network.getNode(branchB)
+	exchangeMessages := func() mesh.Path {
+		for range 5 {
+			network.probeHomeRelays()
+			sender.SendToSite(network.now, branchB, mesh.Routine, []byte{oneWay})
+			network.runFor(500 * time.Millisecond)
+			receiver.SendToSite(network.now, branchA, mesh.Routine, []byte{oneWay})
+			network.runFor(500 * time.Millisecond)
+		}
+		return sender.peers.Get(branchB).route.path
+	}
+	for _, isDown := range []bool{true, false} {
+		sender.links[0].isDown, sender.links[1].isDown = isDown, isDown
+		if path := exchangeMessages(); (path.Local == 2) != isDown {
+			t.Fatalf("route is %+v, expected the metered uplink 2: %t", path, isDown)
+		}
+	}
+}

@@ -59,6 +59,20 @@ func (t *Transport) SendToSite(now mesh.Time, site mesh.SiteID, urgency mesh.Urg
 	case now.Sub(route.firstUnansweredTime) >= routeTimeout:
 		t.requestDiscovery(now, p)
 	}
+	t.pingUnmeteredTunnels(now, p)
+}
+
+// pingUnmeteredTunnels seeks a better route than one from a metered uplink, which would otherwise last for as long as it answers.
+// It omits tunnels into a NAT, whose signals could use that uplink.
+func (t *Transport) pingUnmeteredTunnels(now mesh.Time, p *peer) {
+	if !t.leavesByMeteredUplink(p.route.path) {
+		return
+	}
+	for path := range allTunnelsBetween(t.local, p.site) {
+		if !t.isMetered(p, path) && !p.site.Uplink(path.Remote).NAT && isRecent(now, t.uplinks[path.Local].receiveTime, livenessWindow) {
+			t.Send(now, path, mesh.Routine, pingMessage)
+		}
+	}
 }
 
 // learnRoute considers the path of an authenticated packet as the route to p.
@@ -67,7 +81,7 @@ func (t *Transport) learnRoute(now mesh.Time, p *peer, from *arrival, isAnswer b
 	route := &p.route
 	endsDiscovery := isAnswer && p.setup != nil && p.setup.discovery != discovery{}
 	if from.path != route.path && !endsDiscovery && isRecent(now, route.receiveTime, livenessWindow) &&
-		(isAnswer || t.isMetered(p, from.path)) {
+		(t.isMetered(p, from.path) || isAnswer && !t.leavesByMeteredUplink(route.path)) {
 		return
 	}
 	*route = learnedRoute{path: from.path, receiveTime: from.time}
@@ -76,6 +90,12 @@ func (t *Transport) learnRoute(now mesh.Time, p *peer, from *arrival, isAnswer b
 		t.releaseMessages(now, p)
 		t.resumeTransfers(now, p)
 	}
+}
+
+// leavesByMeteredUplink accepts a path that is zero or outdated.
+func (t *Transport) leavesByMeteredUplink(path mesh.Path) bool {
+	uplink := t.local.Uplink(path.Local)
+	return path.Site != 0 && uplink != nil && uplink.Metered
 }
 
 // isMetered reports whether either end of the valid path to p is metered.
