@@ -49,6 +49,7 @@ func (t *Table) recordDeletedServices(now mesh.Time, next *config.Config) {
 			t.deletedServiceNames[service.ID] = service.Name
 			t.log.putEntry(now, logServiceName, ID(service.ID), []byte(service.Name))
 			t.SyncLog(now)
+			t.sweepCursor, t.sweepTime, t.deadline = 0, now, now // The sweep gives its flows' bindings the alias.
 		}
 	}
 }
@@ -62,7 +63,7 @@ func (t *Table) updateServiceID(now mesh.Time, flow *Flow) {
 	if id != 0 && id != flow.service && flow.group.Offer == nil {
 		flow.service = id
 		t.regroupFlow(now, flow, flow.group.key.paths)
-		t.enqueueRate(now, flow.group.peer, flow)
+		t.enqueueRecord(now, flow.group.peer, flow, mesh.Routine)
 	}
 }
 

@@ -420,7 +420,7 @@ func checkServiceAfterLostDisk(t *testing.T, isLegacy bool, selectGateway func(s
 	withoutTupleID := owner.placeFlow(request).ID
 	network.config = configtest.ApplyText(t, network.config, "delete service service-1")
 	selectGateway(site, owner).SetConfig(network.now, network.config)
-	network.runFor(3 * time.Second)
+	network.runFor(time.Second)
 	owner.restartWithEmptyDisk()
 	network.runFor(RestoreWindow)
 	next := configtest.ApplyText(t, network.config, "create service other sites=site-1 prefixes=172.17.0.0/24")
