@@ -9,4 +9,6 @@ The previous release then ran under that frozen table, which dropped a prefix th
 
 **Fix.** The upgrade guide has the procedure: stop the gateway, and delete only the table.
 
+A second tester found that the changelog still had the old step (bug 622). It now links to the guide.
+
 **Test.** `TestDocumentedDowngradeLeaksNothing` runs the guide's command under IPv4 and IPv6 traffic, and fails with the former one. The script's control is the same procedure, and passes.

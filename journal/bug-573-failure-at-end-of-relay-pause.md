@@ -1,4 +1,4 @@
-# Bug 573: a failure at the end of a relay's pause restarts the wait for a queue (given up)
+# Bug 573: a failure at the end of a relay's pause restarts the wait for a queue (open)
 
 **Found by** the lab's checker, in `random` seed 720085 at 268be96.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The relay released the requests that it had held, so round trips of 0.5 to 2 s completed and ended the outage. An outage that ends with a longer round trip may have been a queue, so the next one gets the whole wait.
 
-**No fix is possible.** In another execution an outbound queue fills between two packets, drains at once after 2 s, and fills again. The owner gets the same answers at the same times, and nothing is lost, so P5 forbids a move.
-Only the relay could tell the two apart, and no message reports a pause. That is an argument, and no test plays the second execution.
+**Open, not tried.** In another execution an outbound queue fills between two packets, drains at once after 2 s, and fills again. The owner gets the same answers at the same times, and nothing is lost, so P5 forbids a move.
+Only the relay could tell the two apart, and no message reports a pause. Adding one was not tried.
 
 **Test.** `TestFailureAtTheEndOfARelaysPauseIsExpectedToRestartTheWait` is the expected failure. A failure earlier in the pause is [bug 16](bug-16-late-failover.md), and fixed.

@@ -119,6 +119,7 @@ func TestFieldWithTwoValuesIsRefused(t *testing.T) {
 		expectOutputWithQuorum(t, branch, commandLine, 1, "has two values")
 	}
 	expectCommandOutput(t, "repair --output unused site/a uplinks.isp.endpoint=192.0.2.1:1 uplinks.ISP.endpoint=192.0.2.2:1", 1, "has two values")
+	expectCommandOutput(t, "repair --output unused site/a region=a site/A region=b", 1, "has two values")
 	if _, err := parseChanges([]string{"match"}, []string{"match={}", "labels.a=1", "labels.A=2", "priority=1", "priority=1"}); err != nil {
 		t.Error(err)
 	}

@@ -88,11 +88,14 @@ func parseRepairs(arguments []string) ([]config.Operation, error) {
 			return nil, fmt.Errorf("invalid argument %q, expected KIND/NAME and then FIELD=VALUE or !FIELD", argument)
 		}
 	}
+	changesByEntry := make(map[string][]fields.Field)
 	for _, operation := range operations {
 		if len(operation.Changes) == 0 {
 			return nil, fmt.Errorf("%s/%s has no field to change, expected FIELD=VALUE", operation.Kind, operation.Name)
 		}
-		if err := fields.CheckAssignments(operation.Changes); err != nil {
+		entry := strings.ToLower(string(operation.Kind) + "/" + operation.Name)
+		changesByEntry[entry] = append(changesByEntry[entry], operation.Changes...)
+		if err := fields.CheckAssignments(changesByEntry[entry]); err != nil {
 			return nil, err
 		}
 	}
