@@ -67,7 +67,9 @@ type Service struct {
 	RestartTime mesh.Time
 	// OtherPaths lead to the other sites that serve it.
 	OtherPaths []PathState
-	// IsWithdrawn is true if the flows' site reports that it cannot serve them, unlike another.
+	// IsSiteRemoved is true if an edit has removed the flows' site from the service.
+	IsSiteRemoved bool
+	// IsWithdrawn is true if IsSiteRemoved is, or that site reports that it cannot serve them, unlike another.
 	IsWithdrawn bool
 	// WithdrawalTime is the time since which the other sites must have answered, if their state may have changed too.
 	WithdrawalTime mesh.Time

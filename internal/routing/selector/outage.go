@@ -112,6 +112,10 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	if group.awaitsRelayedAnswer(now) && !NeedsFastFailover(group.Service.FailoverDelay) {
 		remainingTime += searchTimeout
 	}
+	// The flows would leave a removed site even if it returned, so the delay would preserve no connection.
+	if group.Service.IsSiteRemoved {
+		remainingTime = 0
+	}
 	if remainingTime > searchTimeout {
 		return
 	}

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -114,7 +115,11 @@ func (s *Steering) requestGroupSamples(now mesh.Time, plan *selector.Plan, u *pa
 	if plan.SearchesOtherSites {
 		destination = group.Destination
 	}
-	s.requestSamples(now, plan, s.listSites(destination), group.Policy)
+	sites := s.listSites(destination)
+	if !slices.Contains(sites, u.path.Site) { // An edit has removed it from the service, but it may be the only site that answers.
+		sites = append(slices.Clip(sites), u.path.Site)
+	}
+	s.requestSamples(now, plan, sites, group.Policy)
 }
 
 // requestSamples starts the tests, the boosts and the search for paths to sites that plan asks for.

@@ -80,11 +80,10 @@ func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.S
 	if service == nil {
 		return nil
 	}
-	state := peer.ServiceState(now, service.ID)
+	state, isSiteRemoved := peer.ServiceState(now, service.ID), !slices.Contains(service.Sites, group.Path.Site)
 	s.service = selector.Service{
-		FailoverDelay: service.FailoverDelay, OtherPaths: s.service.OtherPaths[:0],
-		IsWithdrawn: !slices.Contains(service.Sites, group.Path.Site) ||
-			state > mesh.ServiceDraining && s.hasReplacementSite(now, group),
+		FailoverDelay: service.FailoverDelay, OtherPaths: s.service.OtherPaths[:0], IsSiteRemoved: isSiteRemoved,
+		IsWithdrawn: isSiteRemoved || state > mesh.ServiceDraining && s.hasReplacementSite(now, group),
 	}
 	if state == mesh.ServiceUnhealthy { // A shared dependency fails the checks of all sites.
 		s.service.WithdrawalTime = peer.WithdrawalTime()
