@@ -19,6 +19,18 @@ It then still counts as a LAN, so its routes take packets unencrypted.
 
 **Proof.** In one execution an interface gets the best route into the site and then the best default route, while another interface has a route to some peers. It is a carrier, and must get no cleartext.
 In the other it is the link to the site's router, the remaining peers' routes are withdrawn as in bug 520, and it must get the site's packets. The addresses and routes are the same at all times.
-Undoing the fix of bug 520 would close this case, but any one absent peer would then cut off such a site. A carrier that announces the site's own prefix to it is the rarer fault.
+
+**Why the fix of bug 520 stays.** Both bugs need an uplink on a loopback address.
+
+| | Bug 520 | This remainder |
+|---|---|---|
+| Set-up | The LAN has the best default route | Two carriers, one of which has the best default route |
+| Trigger | Any one peer's route is withdrawn, as in every outage of a remote site | That carrier has the best route into the site, or leases an address of it, before its default route arrives |
+| Harm | No packet reaches the site by any uplink, at every such site at once. Readiness reports it | Cleartext for that part of the site, and for other sites' prefixes that the carrier announces. Nothing reports it |
+| Ends | When every peer's route is back | When the carrier withdraws that route or lease |
+| Avoided by | Listing the LAN in `forwarder.cleartext_routes` | Filtering the site's prefixes from the carriers' routes |
+
+The leak is the graver harm, but it needs a carrier's wrong route at one moment, while bug 520 follows from an ordinary fault elsewhere.
+Nor would an undo end the leak: a backup carrier that leads to no peer has the same remainder ([bug 534](bug-534-backup-carrier-stays-a-lan.md)), and had it before that fix.
 
 `TestCarrierThatAnnouncedTheSiteBeforeItsDefaultRouteIsAnUplink` has the expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** For a loopback port, the routes to the peers are also looked up in the tables of the rules that select its source address. Rules with a mark, another input interface or `not` are not followed.
 
-**Cost.** On such a host the installer makes a pass every second, for at most about a tenth of the time, because it does not watch those tables. A new carrier there is found up to that pause later.
+**Cost.** Each pass reads those tables too: see [bug 633](bug-633-source-table-polling.md).
 
 **Tests.** The case "source rule" of `TestNoCleartextThroughTheCarrierOfAPortOnALoopbackAddress` failed without the fix, for each IP version. The script passes.

@@ -15,6 +15,9 @@ import (
 // no decrypted packet leaves by it, and that address exempts no packet of the host from the mesh.
 // So does an interface that leads to the site, and by which a port on a loopback address reaches its peers.
 
+// maxAbsentLANCount limits the former LANs whose interface does not exist. One may be late at boot, but those of containers never return.
+const maxAbsentLANCount = 64
+
 func isWildcardPort(binding uplink.Binding) bool {
 	return binding.Interface == "" && binding.Address.Addr().IsUnspecified()
 }
@@ -43,8 +46,17 @@ func (h *hostState) listRetainedLANs(own prefixSet) []string {
 	if h.previous == nil {
 		return nil
 	}
+	absentCount := 0
+	for _, name := range h.previous.LANInterfaces {
+		if _, exists := (uplink.Binding{Interface: name}).SelectLink(h.links); !exists {
+			absentCount++
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(h.previous.LANInterfaces), func(name string) bool {
 		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
+		if !exists && absentCount > maxAbsentLANCount {
+			return true
+		}
 		if h.tracksTransitLinks {
 			return exists && (h.hasEndpointRoute[link.Index] || h.isBoundLink(link))
 		}

@@ -19,8 +19,8 @@ type hostOptions struct {
 	isSitePrefix      func(netip.Prefix) bool   // likewise
 	// listPeerEndpoints returns those that the uplink with a binding's index can reach. It is nil without a configuration.
 	listPeerEndpoints func(bindingIndex int) []netip.Addr
-	// sourceTables holds the result of readSourceTables for each loopback port that has one, by the binding's index.
-	sourceTables map[int][]routeTable
+	// sourceTables holds the result of readSourceTables for each loopback port, by the binding's index.
+	sourceTables map[int]map[uint32]routeTable
 	// previous has the interfaces' former roles. It may be nil.
 	previous *Guard
 	// isCatchingUp is set if bindings may lack uplinks, because their configuration is outdated.
@@ -62,14 +62,11 @@ func readHostState(conn *rtnl.Conn, options hostOptions) (*hostState, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.sourceTables = make(map[int][]routeTable)
+	options.sourceTables = make(map[int]map[uint32]routeTable)
 	for _, index := range (&hostState{hostOptions: options, links: links}).listLoopbackPorts(routes) {
-		tables, err := readSourceTables(conn, options.bindings[index].Address.Addr())
+		options.sourceTables[index], err = readSourceTables(conn, options.bindings[index].Address.Addr(), options.listPeerEndpoints(index))
 		if err != nil {
 			return nil, err
-		}
-		if tables != nil {
-			options.sourceTables[index] = tables
 		}
 	}
 	return newHostState(links, routes, options), nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"reflect"
@@ -192,13 +193,25 @@ func (i *Installer) CheckHost(delivery *Delivery) {
 
 // Run calls Reconcile after every change until ctx is done. It leaves the guard installed.
 func (i *Installer) Run(ctx context.Context) {
-	changes, filterChanges := rtnl.WatchChanges(ctx, append([]uint32{rtnl.MainTable}, ownTables...)...), rtnl.WatchFilterChanges(ctx)
+	for ctx.Err() == nil {
+		i.watchTables(ctx, i.listUsedTables())
+	}
+}
+
+// watchTables is Run, until a pass uses other routing tables than tables.
+func (i *Installer) watchTables(ctx context.Context, tables []uint32) {
+	ctx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	changes, filterChanges := rtnl.WatchChanges(ctx, tables...), rtnl.WatchFilterChanges(ctx)
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		isComplete := i.Reconcile()
+		if !slices.Equal(tables, i.listUsedTables()) {
+			return
+		}
 		resumeTime := time.Now().Add(min(idleRatio*time.Since(startTime), maxPause))
 		var retryTimer <-chan time.Time
-		if !isComplete || i.readsSourceTables() {
+		if !isComplete {
 			retryTimer = time.After(max(retryInterval, time.Until(resumeTime)))
 		}
 		select {
@@ -217,10 +230,16 @@ func (i *Installer) Run(ctx context.Context) {
 	}
 }
 
-// readsSourceTables reports whether the last pass depended on tables whose changes Run does not watch.
-func (i *Installer) readsSourceTables() bool {
-	checker := i.ruleChecker.Load()
-	return checker != nil && len(checker.host.sourceTables) > 0
+// listUsedTables returns the sorted IDs of the routing tables that the last pass has read.
+func (i *Installer) listUsedTables() []uint32 {
+	ids := append([]uint32{rtnl.MainTable}, ownTables...)
+	if checker := i.ruleChecker.Load(); checker != nil {
+		for _, tables := range checker.host.sourceTables {
+			ids = slices.AppendSeq(ids, maps.Keys(tables))
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // pausePasses returns after timeout. A new configuration ends the pause, because its prefixes are not guarded yet.

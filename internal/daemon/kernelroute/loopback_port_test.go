@@ -1,9 +1,12 @@
 package kernelroute
 
 import (
+	"context"
 	"net/netip"
+	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
@@ -109,15 +112,37 @@ func TestFormerLANThatLeadsToPeersIsAnUplinkWhileTheLoopbackAddressIsMissing(t *
 }
 
 func TestLateRouteOfALoopbackPortsSourceTableMakesAnUplink(t *testing.T) {
-	installer, checkDelivery := startLoopbackPort(t, "lo", "route delete default\nrule add priority 100 from 192.0.2.6 table 100\n"+
+	installer, _ := startLoopbackPort(t, "lo", "route delete default\n"+
 		"route add 10.0.3.0/25 via 198.18.6.1\nroute add default via 10.0.6.9 table 101\nrule add priority 101 from 192.0.2.7 table 101")
-	if !installer.readsSourceTables() {
-		t.Error("the installer does not poll the port's empty table")
+	// The second pause outlasts the notifications of the new interfaces, so that only the route's own can cause a pass.
+	changes := exec.Command("sh", "-ec",
+		"sleep 0.2; ip rule add priority 100 from 192.0.2.6 table 100; sleep 3; ip route add default via 198.18.6.1 table 100")
+	if err := changes.Start(); err != nil {
+		t.Fatal(err)
 	}
-	applySteps(t, installer, "route add default via 198.18.6.1 table 100")
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	installer.handlers.SetDelivery = func(*Delivery) {
+		if isGuardedAsUplink(installer, "isp") {
+			stop()
+		}
+	}
+	installer.Run(ctx)
+	if err := changes.Wait(); err != nil {
+		t.Fatal(err)
+	}
 	checkLookups(t, map[string]string{"10.0.3.2": "device"})
-	if err := checkDelivery(); err != nil {
-		t.Error(err)
+	if isGuardedAsUplink(installer, "lan") {
+		t.Error("the table of another source address has made an uplink of the LAN")
+	}
+}
+
+func TestSourceTableKeepsOnlyTheRoutesToEndpoints(t *testing.T) {
+	installer, _ := startLoopbackPort(t, "lo", "rule add priority 100 from 192.0.2.6 table 100\n"+
+		"route add default via 198.18.6.1 table 100\nroute add 127.1.0.0/16 via 198.18.6.1 table 100\nroute add 127.1.0.1 via 198.18.6.1 table 100\n"+
+		"route add 20.0.0.0/8 via 198.18.6.1 table 100\nroute add 203.0.113.0/24 via 198.18.6.1 table 100")
+	if table := installer.ruleChecker.Load().host.sourceTables[0][100]; len(table) != 3 {
+		t.Errorf("the table has the routes %v, expected the 3 that contain 127.1.0.1", table)
 	}
 }
 

@@ -3,6 +3,7 @@ package kernelroute
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 
@@ -29,19 +30,26 @@ func (t routeTable) keepBestRoute(route rtnl.Route) {
 	}
 }
 
-// readSourceTables returns the tables, other than the main one, that other programs' rules select for the host's packets from source.
-func readSourceTables(conn *rtnl.Conn, source netip.Addr) (tables []routeTable, err error) {
+// readSourceTables returns by ID the tables, other than the main one, that other programs' rules select for the host's packets from source.
+// It keeps only the routes that contain one of endpoints, because such a table can hold those of the whole Internet.
+func readSourceTables(conn *rtnl.Conn, source netip.Addr, endpoints []netip.Addr) (map[uint32]routeTable, error) {
+	endpoints = slices.SortedFunc(slices.Values(endpoints), netip.Addr.Compare)
+	containsEndpoint := func(prefix netip.Prefix) bool {
+		index, _ := slices.BinarySearchFunc(endpoints, prefix.Addr(), netip.Addr.Compare)
+		return index < len(endpoints) && prefix.Contains(endpoints[index])
+	}
 	rules, err := rtnl.RepeatDump(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_ALL) })
 	if err != nil {
 		return nil, fmt.Errorf("list routing rules: %w", err)
 	}
+	tables := make(map[uint32]routeTable)
 	for _, rule := range rules {
 		from := convertSelector(rule.Src, rule)
 		selectsSource := from.Bits() > 0 && from.Contains(source) && rule.Mark == 0 && (rule.IifName == "" || rule.IifName == "lo")
 		if !selectsSource || rule.Protocol == routeProtocol || rule.Table == 0 || rule.Table == rtnl.MainTable {
 			continue
 		}
-		routes, err := conn.ListRoutes(uint32(rule.Table))
+		routes, err := conn.ListMatchingRoutes(uint32(rule.Table), containsEndpoint)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +57,7 @@ func readSourceTables(conn *rtnl.Conn, source netip.Addr) (tables []routeTable, 
 		for _, route := range routes {
 			table.keepBestRoute(route)
 		}
-		tables = append(tables, table)
+		tables[uint32(rule.Table)] = table
 	}
 	return tables, nil
 }

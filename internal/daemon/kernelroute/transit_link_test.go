@@ -2,6 +2,7 @@ package kernelroute
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -132,6 +133,21 @@ func TestBackupCarrierThatHadTheOnlyRouteIntoTheSiteIsAnUplink(t *testing.T) {
 	installer, _ := startLoopbackPort(t, "lo", addTransitLinks+addSecondDefaultRoute+"route add 10.0.6.0/24 via 192.168.252.2 metric 500")
 	applySteps(t, installer, addSiteRoute, "route add 10.0.3.0/25 via 192.168.252.2")
 	checkLookups(t, map[string]string{"10.0.3.2": "device"})
+}
+
+func TestNamesOfDeletedLANsAreLimited(t *testing.T) {
+	installer, _ := startLoopbackPort(t, "isp", addTransitLinks+addSiteRoute+"route add 10.0.6.128/25 via 192.168.252.2")
+	applySteps(t, installer, "link delete second")
+	if names := installer.saved.LANInterfaces; !slices.Equal(names, []string{"lan", "second"}) {
+		t.Errorf("the LANs are %v, expected lan and the deleted second", names)
+	}
+	for index := range maxAbsentLANCount {
+		installer.saved.LANInterfaces = append(installer.saved.LANInterfaces, fmt.Sprint("container", index))
+	}
+	applySteps(t, installer, deleteSiteRoute)
+	if names := installer.saved.LANInterfaces; !slices.Equal(names, []string{"lan"}) {
+		t.Errorf("there are %d LANs, expected only lan", len(names))
+	}
 }
 
 func TestMultipathTransitLinkOutlastsItsNextHop(t *testing.T) {

@@ -74,13 +74,18 @@ func (r Route) Equal(other Route) bool {
 
 // ListRoutes returns the IPv4 and IPv6 routes of one table.
 func (c *Conn) ListRoutes(table uint32) ([]Route, error) {
+	return c.ListMatchingRoutes(table, func(netip.Prefix) bool { return true })
+}
+
+// ListMatchingRoutes is ListRoutes for the prefixes that isMatch accepts. The other routes take no memory.
+func (c *Conn) ListMatchingRoutes(table uint32, isMatch func(netip.Prefix) bool) ([]Route, error) {
 	var routes []Route
 	for _, family := range []Family{IPv4, IPv6} {
 		filter := &message{header: unix.RtMsg{Family: uint8(family)}}
 		filter.addUint32(unix.RTA_TABLE, table)
 		found, err := dumpEntries(c, unix.RTM_GETROUTE, filter, func(data []byte) (Route, bool) {
 			route, ok := parseRoute(data)
-			return route, ok && route.Table == table && GetFamily(route.Prefix) == family
+			return route, ok && route.Table == table && GetFamily(route.Prefix) == family && isMatch(route.Prefix)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("list the routes of table %d: %w", table, err)
