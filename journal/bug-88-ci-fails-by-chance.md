@@ -34,7 +34,7 @@ The outlier was a fault of the product: [bug 320](bug-320-farther-data-center.md
 |---|---|---|
 | `TestFloodOfOneHostBlocksNoOtherHost` | At 7fe77fb | [Bug 445](bug-445-record-wait-backlog.md), fixed in the gateway |
 | `TestLargeTransferIsNotDoubled` | In about 1 of 200 runs on overloaded cores | The test's packets queued behind its SYN, which another goroutine was still releasing, and it read the counters too early. Its fixture now waits for that release |
-| `TestTransfersDoNotFailOverFromATrunkThatShrinks` | Once, at 7fe77fb | Inferred and not reproduced: the wait for a queue counted from an old round trip. 3308f88 changed that |
+| `TestTransfersDoNotFailOverFromATrunkThatShrinks` | Once, at 7fe77fb | Inferred: the wait for a queue counted from an old round trip. 3308f88 changed that |
 | `TestDataCenterSurvivesLossOfGatewayOrItsPort` | Once, at 10866f1, at a load average of 90 | The backup saw its address 1.5 s late. Other tests' namespaces probably held the kernel's lock; that is not proven |
 
 Both were then run under stress on five cores of a machine whose load average was about 50 to 130 (real packets):
@@ -44,7 +44,7 @@ Both were then run under stress on five cores of a machine whose load average wa
 | The trunk | Six meshes at once, half of them with each program | 1 of 24 failed before 3308f88, with a failover from the trunk. 0 of 24 failed at e3eb180. That fits the inferred cause, but is too few to prove it |
 | The data center | Five busy loops, and other tests' namespaces | 0 of 28 cases failed at 467b19f |
 
-Beside the latter, a request that takes the kernel's lock waited over 1 s on 18 occasions in 13 minutes, and up to 3.2 s. No such wait met a master's fault.
-The longest outage of the first 24 cases, 690 ms against a usual 340 ms, met waits of about 0.35 s. keepalived needs that lock to move the address, so the gateway cannot avoid it.
+Beside the latter, a request that takes the kernel's lock waited over 1 s on 18 occasions in 13 minutes, and up to 3.2 s. In the first 24 cases none of those met a master's fault.
+The longest outage, 690 ms against a usual 340 ms, met waits of about 0.35 s. keepalived needs that lock to move the address, so the gateway cannot avoid it.
 
 The last two causes are not certain, so this bug stays open. A chance failure cannot be an expected failure.
