@@ -7,8 +7,8 @@ So did a restart of the branch, in 3 of 4 runs.
 
 **Cause.** The first two renew the time of the site's report, so the connection then seemed older than the failure. After the third, a flow whose first packet was local counted as older.
 
-**Fix.** The flow's entry records that the site has carried it while unhealthy, and stays there from then on. An entry's age counts from its creation, by either end.
+**Fix.** The flow's entry records that the site has carried it while unhealthy, and stays there from then on. An entry's age counts from its creation, by either end, except in a pair ([bug 635](bug-635-restart-returns-to-unhealthy-master.md)).
 
 **Cost.** Such a flow also ignores that site's later failed checks, as all flows did before bug 540. It still leaves a site that is unreachable or has no route, and follows its host's next packet through another.
 
-**Test.** `TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened` and `TestFlowThatTheLocalHostResumesStaysAtAnOwnerThatWasAlreadyUnhealthy` failed without the fix. The script passes.
+**Test.** `TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened` and `TestResumedFlowLeavesAnUnhealthyOwnerOnlyInAPair` failed without the fix. The script passes.

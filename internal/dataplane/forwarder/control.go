@@ -71,7 +71,7 @@ type entryControl struct {
 	creationTime      mesh.Time
 	visitTime         mesh.Time
 	activityTime      mesh.Time // of the last visit that found new packets
-	startTime         mesh.Time // when the entry was tracked, or a packet came from its abandonedSite
+	remoteStartTime   mesh.Time // when a remote packet created the entry, or came from its abandonedSite; 0 if none has
 	visitedActivity   activity
 	origin            originCheck
 	openedFlowID      flow.ID     // of the last openFlow
@@ -169,7 +169,7 @@ func (f *Forwarder) followSenders(now mesh.Time, table *flow.Table) {
 		e.mutex.Unlock()
 		if e.control.isTracked && !e.control.isDeleted && table.FindByTuple(e.key.FiveTuple()) != nil {
 			if sender == e.control.abandonedSite {
-				e.control.startTime = now
+				e.control.remoteStartTime = now
 			}
 			e.control.resumedSite = 0
 			table.PreferSender(e.key.FiveTuple(), sender)
@@ -180,8 +180,11 @@ func (f *Forwarder) followSenders(now mesh.Time, table *flow.Table) {
 
 // trackEntry connects a new entry to the table. If the local site sent the first packet and no flow has its tuple, it opens one.
 func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
-	e.control.startTime = now
+	e.control.creationTime = now // canDeliverReplies reads it before startSweeping.
 	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
+	if e.path.Site != 0 {
+		e.control.remoteStartTime = now
+	}
 	f.closePreviousConnection(now, table, e)
 	wasUnbound := f.restoreUnboundInitiator(e)
 	f.restoreServiceSite(e)

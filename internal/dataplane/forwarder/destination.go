@@ -95,7 +95,11 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	state.useTime = now
 	// A site that still carries the host's packets fails its check for another reason, and the hosts of other sites may not know the flow.
 	// The entry records that, because the site's restart or a change of another service renews unhealthyTime.
-	if state.unhealthyTime != 0 && e.control.startTime > state.unhealthyTime.Add(-maxHealthReportDelay) {
+	startTime := e.control.remoteStartTime
+	if active.Service(destination.Service).FailoverDelay >= minPinnedFailoverDelay && cmp.Or(e.control.serviceSite, site) == site {
+		startTime = max(startTime, e.control.creationTime) // A new process cannot tell whether the flow is older than the failure.
+	}
+	if state.unhealthyTime != 0 && startTime > state.unhealthyTime.Add(-maxHealthReportDelay) {
 		e.control.unhealthySite = site
 	}
 	return !state.hasLeft && (state.unhealthyTime == 0 || e.control.unhealthySite == site)

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestPacketsFollowAnAddressThatAnEditMoves(t *testing.T) {
@@ -86,9 +88,10 @@ func TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened(t *testing.T) {
 	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
 }
 
-// A new process cannot tell whether a flow is older than its owner's failure.
-func TestFlowThatTheLocalHostResumesStaysAtAnOwnerThatWasAlreadyUnhealthy(t *testing.T) {
+// resumeFlowOfUnhealthyOwner returns the site that a new process chooses for the first packets of its host, which the hub has bound.
+func resumeFlowOfUnhealthyOwner(t *testing.T, failoverDelay string) mesh.SiteID {
 	m := newTestMesh(t)
+	m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
 	m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
 	unhealthyTime := m.now
 	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
@@ -102,10 +105,26 @@ func TestFlowThatTheLocalHostResumesStaysAtAnOwnerThatWasAlreadyUnhealthy(t *tes
 		t.Fatal(err)
 	}
 	m.advanceTime(time.Second)
-	for range 3 {
-		m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
-		m.advanceTime(sweepInterval)
+	m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))
+	m.waitUntil("the first packet", func() bool { return len(m.hub.device.written)+len(backup.device.written) > 0 })
+	m.advanceTime(3 * sweepInterval)
+	return m.client.cache.findEntry(serviceTuple).path.Site
+}
+
+func TestResumedFlowLeavesAnUnhealthyOwnerOnlyInAPair(t *testing.T) {
+	if site := resumeFlowOfUnhealthyOwner(t, "100ms"); site != 2 {
+		t.Errorf("the flow of a pair leads to site %d, expected the backup", site)
 	}
+	site := resumeFlowOfUnhealthyOwner(t, "3s")
+	if site != 1 {
+		t.Errorf("the flow of separate sites leads to site %d, expected its owner", site)
+	}
+	// A pair with that failover_delay gives the branch the same inputs.
+	var violation error
+	if site != 2 {
+		violation = fmt.Errorf("the flow of a pair with a failover_delay of 3s leads to site %d, expected the backup", site)
+	}
+	knownbug.ExpectFailure(t, 635, violation)
 }
 
 func TestPacketsNeverShortenTheLeaseOfAClient(t *testing.T) {

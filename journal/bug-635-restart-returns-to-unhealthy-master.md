@@ -1,0 +1,15 @@
+# Bug 635: a branch's restart sent a pair's flows back to its unhealthy master
+
+**Found by** a tester of the fix of [bug 630](bug-630-renewed-health-report.md) (a model), on real processes. That fix caused it.
+
+**How it showed.** A stream had left a master whose LAN port dropped everything. After the branch restarted, it returned there and stalled, in 6 of 6 runs with UDP.
+
+**Cause.** The new process took every flow for one that the master had opened while unhealthy.
+
+**Fix.** It does so only for a service with a `failover_delay` of 1 s or more, which marks separate sites, and only if the flow's record names no other site.
+
+**Open: a TCP connection of a pair with such a delay.** Take a pair whose master's port is dead, and two separate sites of which one fails its check but reaches its host. After a restart the branch has the same bindings and reports in both.
+Its first segment must go to the other site in the first case, and would reset the connection there in the second. Recording the site of each such connection could separate them if the disk survives, and was not tried.
+The stall ends with the data center host's next packet.
+
+**Test.** `TestResumedFlowLeavesAnUnhealthyOwnerOnlyInAPair` failed without the fix, and has the expected failure. The script passes. No tester has seen the fix.
