@@ -9,6 +9,10 @@
 **Fix.** A new flow, and its second path, do not rely on a held echo that ended an outage. They need an immediate answer, or a round trip that began after it.
 Existing flows still do, because a failover has no time for another round trip, and a failed path remains one that they can leave.
 
+**A regression.** The first fix doubted every echo that was held for over 20 ms. A restarted hub holds all for longer, so first flows passed over its default path (suite family `dark-datacenter`, seed 6).
+The limit is now three ticks, and none applies to a peer that is late or has just restarted. `TestReplyOfABusyPeerConfirmsARecovery` covers that.
+So a change of direction within about 150 ms of the last probe that got through, or at such a peer, still makes the path ready until its next test.
+
 **Cost.** The first flows after such a recovery can wait one more round trip.
 
 **Tests.** `TestNoFlowStartsOnALineWhoseFailureChangesDirection` failed without the fix. `TestWaitingFlowStartsSoonAfterAnInboundFailureEnds` is the control.

@@ -312,3 +312,28 @@ func TestFailureShowsSoonOnAPathThatGotItsFirstFlowDuringATest(t *testing.T) {
 		t.Errorf("state %v 1 s after the failure, expected %v", state, StateDown)
 	}
 }
+
+func TestReplyOfABusyPeerConfirmsARecovery(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		holdTime                              time.Duration
+		hasRestarted, hasBacklog, isConfirmed bool
+	}{
+		"held echo":     {holdTime: 200 * time.Millisecond},
+		"routine reply": {holdTime: 2 * tickInterval, isConfirmed: true},
+		"restart":       {holdTime: time.Second, hasRestarted: true, isConfirmed: true},
+		"backlog":       {holdTime: time.Second, hasBacklog: true, isConfirmed: true},
+	} {
+		f := newTunnelFixture(t, mesh.DataCounters{})
+		monitor := f.receiver.monitor
+		monitor.recoveryTime, monitor.answerTime = f.now, monitor.lastRoundTripTime.Add(testCase.holdTime)
+		if testCase.hasRestarted {
+			f.receiver.prober.HandlePeerRestart(f.now, monitor.Path.Site)
+		}
+		if testCase.hasBacklog {
+			monitor.Peer.backlogEndTime = f.now.Add(time.Second)
+		}
+		if isConfirmed := !monitor.IsRecoveryUnconfirmed(f.now); isConfirmed != testCase.isConfirmed {
+			t.Errorf("%s: confirmed %t, expected %t", name, isConfirmed, testCase.isConfirmed)
+		}
+	}
+}

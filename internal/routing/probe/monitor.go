@@ -210,6 +210,9 @@ func (m *Monitor) RecoveryTime() mesh.Time { return m.recoveryTime }
 
 // IsRecoveryUnconfirmed reports whether the only sign of that end is an echo that the peer has held.
 // The two directions may then have delivered one after the other, and never together.
-func (m *Monitor) IsRecoveryUnconfirmed() bool {
-	return m.lastRoundTripTime < m.recoveryTime && m.answerTime.Sub(m.lastRoundTripTime) > schedulingMargin
+func (m *Monitor) IsRecoveryUnconfirmed(now mesh.Time) bool {
+	// A peer answers a routine request at its next tick. One that is busy, as after its start, holds every echo for longer.
+	isBusy := m.getLatenessMargin(now) > m.shard.options.TickInterval ||
+		m.Peer.restartTime != 0 && now.Sub(m.Peer.restartTime) < estimator.WindowDuration
+	return m.lastRoundTripTime < m.recoveryTime && m.answerTime.Sub(m.lastRoundTripTime) > 3*m.shard.options.TickInterval && !isBusy
 }

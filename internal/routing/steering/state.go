@@ -103,7 +103,7 @@ func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID) []selector.
 	}
 	for index := range s.states {
 		// A failure that only changes its direction has not ended (P3), so the path needs another round trip.
-		if state := &s.states[index]; state.RecoveryTime > state.LastRoundTripTime && s.prober.MonitorPath(state.Path).IsRecoveryUnconfirmed() {
+		if state := &s.states[index]; state.RecoveryTime > state.LastRoundTripTime && s.prober.MonitorPath(state.Path).IsRecoveryUnconfirmed(now) {
 			state.LastRoundTripTime = min(state.LastRoundTripTime, now.Add(-mesh.MaxRoundTripAge))
 		}
 	}
