@@ -16,3 +16,4 @@ So a change of direction within about 150 ms of the last probe that got through,
 **Cost.** The first flows after such a recovery can wait one more round trip.
 
 **Tests.** `TestNoFlowStartsOnALineWhoseFailureChangesDirection` failed without the fix. `TestWaitingFlowStartsSoonAfterAnInboundFailureEnds` is the control.
+`TestFlowIsExpectedToStartOnALineWhoseFailureChangesDirectionAtOnce` is the expected failure of the remainder, which is open.

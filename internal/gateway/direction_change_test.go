@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,12 +9,14 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
+// checkDirectionChange opens a flow on a line that fails inbound, then both ways for overlap, and then outbound.
 // The target holds the echo of a probe from before the outbound fault, and delivers it after the inbound one.
-func TestNoFlowStartsOnALineWhoseFailureChangesDirection(t *testing.T) {
-	t.Parallel()
-	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
+func checkDirectionChange(t *testing.T, overlap time.Duration) error {
+	t.Helper()
+	for offset := time.Duration(0); offset < time.Second; offset += 130 * time.Millisecond {
 		f := newFixtureWithInventory(t, configtest.NewInventory(7), policy.Spec{Name: "private", Transports: []policy.Transport{policy.TransportPrivate}})
 		f.source.Impairments[mpls] = addDelay(100 * time.Millisecond)
 		f.openSettledFlow(toTarget, "default")
@@ -28,13 +31,26 @@ func TestNoFlowStartsOnALineWhoseFailureChangesDirection(t *testing.T) {
 		}
 		f.RunFor(time.Second)
 		dropsOutbound = true
-		f.RunFor(200 * time.Millisecond)
+		f.RunFor(overlap)
 		dropsInbound = false
 		f.RunFor(4 * time.Second)
 		if decision := f.decisions[info.ID]; decision.Reason != mesh.ReasonUnreachable {
-			t.Errorf("offset %v: decision %+v, expected unreachable", offset, decision)
+			return fmt.Errorf("offset %v: decision %+v, expected unreachable", offset, decision)
 		}
 	}
+	return nil
+}
+
+func TestNoFlowStartsOnALineWhoseFailureChangesDirection(t *testing.T) {
+	t.Parallel()
+	if err := checkDirectionChange(t, 200*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFlowIsExpectedToStartOnALineWhoseFailureChangesDirectionAtOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 543, checkDirectionChange(t, 10*time.Millisecond))
 }
 
 func TestWaitingFlowStartsSoonAfterAnInboundFailureEnds(t *testing.T) {
