@@ -163,3 +163,18 @@ func TestEvaluateHealth(t *testing.T) {
 		}
 	}
 }
+
+func TestTunnelBetweenTwoNATsCountsOnlyOnceItHasAnswered(t *testing.T) {
+	active := configtest.ApplyText(t, configtest.New(t, 7), "update site site-6 uplinks.lte.nat=true")
+	active = configtest.ApplyText(t, active, "update site site-7 uplinks.lte.nat=true")
+	const lte = 2
+	for roundTripTime, expected := range map[mesh.Time]Symptom{0: SymptomNone, mesh.Time(time.Minute): SymptomDown} {
+		observer := NewObserver(active.Site(6), active.Policies)
+		observer.AddPeer(active.Site(7), []Tunnel{
+			{LatencyMs: 40, RoundTripTime: mesh.Time(time.Hour)}, {Local: lte, Remote: lte, IsDown: true, RoundTripTime: roundTripTime},
+		})
+		if _, symptom := observer.Observe(lte); symptom != expected {
+			t.Errorf("with a last round trip at %v, the symptom is %v, expected %v", roundTripTime, symptom, expected)
+		}
+	}
+}

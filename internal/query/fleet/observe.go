@@ -86,6 +86,9 @@ func (o *Observer) AddPeer(peer *config.Site, tunnels []Tunnel) {
 		if local == nil || remote == nil || isPeerSuspect {
 			continue
 		}
+		if tunnel.IsDown && tunnel.RoundTripTime == 0 && local.NAT && remote.NAT {
+			continue // Some NATs never open to each other, and none does without a relay.
+		}
 		cellularCount := 0.0
 		for _, end := range [...]*config.Uplink{local, remote} {
 			if end.Transport == policy.TransportCellular {
