@@ -86,12 +86,12 @@ func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 		return cmp.Or(countIf(b.isInUse)-countIf(a.isInUse), a.Summary.compareSeverity(&b.Summary))
 	})
 
+	isRefusedByDenial := func(r *MoveRecord) bool { return r.Reason == mesh.ReasonDenied && r.From.Site == 0 }
 	newQueues := func(isCritical bool) []recordQueue {
 		return []recordQueue{
 			newRecordQueue(full.Flows, &kept.Flows,
 				func(r *FlowRecord) bool { return r.Incident != nil && r.isCritical == isCritical }),
-			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical && r.Reason != mesh.ReasonDenied }),
-			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical && r.Reason == mesh.ReasonDenied }),
+			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical && !isRefusedByDenial(r) }),
 			newRecordQueue(full.Breaches, &kept.Breaches, func(r *BreachRecord) bool { return r.isCritical == isCritical }),
 			newRecordQueue(paths, &kept.Paths, func(r *PathRecord) bool { return r.hasCriticalBreach == isCritical }),
 		}
@@ -103,7 +103,9 @@ func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 		return cmp.Compare(b.Last-b.First, a.Last-a.First)
 	})
 	healthyFlows := newRecordQueue(byLength, &kept.Flows, func(r *FlowRecord) bool { return r.Incident == nil })
-	drainQueues(append(newQueues(false), healthyFlows), min(remainingSize, routineSize-baseSize))
+	remainingSize = drainQueues(append(newQueues(false), healthyFlows), min(remainingSize, routineSize-baseSize))
+	// Any host can cause these, so they get only the rest.
+	drainQueues([]recordQueue{newRecordQueue(full.Moves, &kept.Moves, isRefusedByDenial)}, remainingSize)
 
 	kept.Incomplete = full.Incomplete
 	for kind, isIncomplete := range map[RecordKinds]bool{

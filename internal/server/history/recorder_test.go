@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -561,4 +563,34 @@ func TestFloodOfDenialsDisplacesNoOtherRecord(t *testing.T) {
 			t.Errorf("port %d has %d moves, expected 1", port, len(moves))
 		}
 	}
+}
+
+func TestRefusedDenialsAreStoredLast(t *testing.T) {
+	full := &Interval{Flows: make([]FlowRecord, 20), Moves: make([]MoveRecord, 110)}
+	for index := range full.Moves {
+		if full.Moves[index].Reason = mesh.ReasonDenied; index >= 100 {
+			full.Moves[index].From.Site = 7 // The denial has ended an established flow.
+		}
+	}
+	expected := &Interval{Flows: full.Flows, Moves: full.Moves[100:]}
+	size := measureRecord(expected) + 2*listHeaderSize
+	kept := selectRecords(full, size, size)
+	endedCount := len(slices.DeleteFunc(kept.Moves, func(move MoveRecord) bool { return move.From.Site == 0 }))
+	if len(kept.Flows) != len(expected.Flows) || endedCount != len(expected.Moves) {
+		t.Errorf("kept %d flows and %d ended ones, expected %d and %d", len(kept.Flows), endedCount, len(expected.Flows), len(expected.Moves))
+	}
+}
+
+func TestSecondReleaseIsExpectedToSkipNewFlowRecords(t *testing.T) {
+	data, err := cbor.Marshal(Usage{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var usageOfSecondRelease struct {
+		_         struct{} `cbor:",toarray"`
+		Path      PathKey
+		Policy    policy.ID
+		IsInbound bool
+	}
+	knownbug.ExpectFailure(t, 661, cbor.Unmarshal(data, &usageOfSecondRelease))
 }
