@@ -94,15 +94,15 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	state := f.control.owners[owner]
 	state.useTime = now
 	// A site that still carries the host's packets fails its check for another reason, and the hosts of other sites may not know the flow.
-	// The entry records that, because the site's restart or a change of another service renews unhealthyTime.
-	startTime := e.control.remoteStartTime
-	if active.Service(destination.Service).FailoverDelay >= minPinnedFailoverDelay && cmp.Or(e.control.serviceSite, site) == site {
-		startTime = max(startTime, e.control.creationTime) // A new process cannot tell whether the flow is older than the failure.
+	startTime, areSitesSeparate := e.control.remoteStartTime, active.Service(destination.Service).FailoverDelay >= minPinnedFailoverDelay
+	if areSitesSeparate && cmp.Or(e.control.serviceSite, site) == site {
+		startTime = max(startTime, e.control.creationTime) // A new entry cannot tell whether the flow is older than the failure.
 	}
-	if state.unhealthyTime != 0 && startTime > state.unhealthyTime.Add(-maxHealthReportDelay) {
+	isCarried := state.unhealthyTime != 0 && startTime > state.unhealthyTime.Add(-maxHealthReportDelay)
+	if isCarried && areSitesSeparate { // The site's restart or a change of another service renews unhealthyTime.
 		e.control.unhealthySite = site
 	}
-	return !state.hasLeft && (state.unhealthyTime == 0 || e.control.unhealthySite == site)
+	return !state.hasLeft && (state.unhealthyTime == 0 || isCarried || e.control.unhealthySite == site)
 }
 
 // findSessionSite returns the site of a service whose hosts know the flow of e, if one of its sites opened that flow, or 0.

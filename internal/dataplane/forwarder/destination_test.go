@@ -69,23 +69,24 @@ func TestRepliesLeaveAnUnhealthyOwnerUnlessItStillCarriesTheFlow(t *testing.T) {
 	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
 }
 
-// A restart of the owner, or a change of another service's state there, renews its report.
+// A restart of the owner, or a change of another service's state there, renews its report. So does a later failure.
 func TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened(t *testing.T) {
-	m := newTestMesh(t)
-	var unhealthyTime mesh.Time
-	m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
-	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
-	backup := m.addSite(2)
-	m.advanceTime(time.Minute)
-	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
-	unhealthyTime = m.now
-	m.hub.openConnection(m.client, serviceTuple.Reverse())
-	for range 5 {
-		m.advanceTime(sweepInterval)
+	for failoverDelay, expectedSite := range map[string]mesh.SiteID{"3s": 1, "100ms": 2} {
+		m := newTestMesh(t)
+		m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
+		var unhealthyTime mesh.Time
+		m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
+		m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
+		backup := m.addSite(2)
+		m.advanceTime(time.Minute)
+		m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+		unhealthyTime = m.now
+		m.hub.openConnection(m.client, serviceTuple.Reverse())
+		m.advanceTime(5 * sweepInterval)
+		unhealthyTime = m.now
+		m.advanceTime(2 * sweepInterval)
+		m.client.transferPackets(m.sites[expectedSite], newPacket(serviceTuple, ippacket.FlagACK))
 	}
-	unhealthyTime = m.now
-	m.advanceTime(2 * sweepInterval)
-	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
 }
 
 // resumeFlowOfUnhealthyOwner returns the site that a new process chooses for the first packets of its host, which the hub has bound.
