@@ -17,3 +17,6 @@ So a change of direction within about 150 ms of the last probe that got through,
 
 **Tests.** `TestNoFlowStartsOnALineWhoseFailureChangesDirection` failed without the fix. `TestWaitingFlowStartsSoonAfterAnInboundFailureEnds` is the control.
 `TestFlowIsExpectedToStartOnALineWhoseFailureChangesDirectionAtOnce` is the expected failure of the remainder, which is open.
+
+**Seen once afterwards,** by a tester (a model) on real processes at cda483a, in 341,540 checks: one such failure moved a call onto the dead line after 2.8 s, and two failovers ended after 3.06 and 3.07 s.
+Their only alternative had a round trip of over 400 ms. None was reproduced, and the expected failure covers only new flows.

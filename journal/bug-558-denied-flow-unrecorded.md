@@ -10,7 +10,7 @@
 The recorder lists it, and also each flow that a denial closes.
 
 **A flood** adds no work for a packet, and one policy lookup for an entry, within the sweep's limit. The recorder keeps each tuple once a minute and 128 in all, and then allocates nothing.
-Denials have their own quota and their own turn in a frame, and a refused one is never critical, so they cannot take the room of all other moves and refusals.
+Denials have their own quota and refused ones get only the room that is left in a frame (bug 662), and a refused one is never critical, so they cannot take the room of all other moves and refusals.
 
 **Limits.** Like `unreachable`, a sender that persists counts as a new decision about every second. In a table so large that the forwarder's sweep reaches a flow before the table's scan does, the flow closes without a record.
 

@@ -11,4 +11,4 @@ So did a restart of the branch, in 3 of 4 runs.
 
 **Cost.** Such a flow also ignores that site's later failed checks, as all flows did before bug 540. It still leaves a site that is unreachable or has no route, and follows its host's next packet through another.
 
-**Test.** `TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened` and `TestResumedFlowLeavesAnUnhealthyOwnerOnlyInAPair` failed without the fix. The script passes.
+**Test.** `TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened` and `TestResumedFlowStaysAtASeparateSiteThatWasAlreadyUnhealthy` failed without the fix. The script passes.

@@ -12,4 +12,4 @@
 Its first segment must go to the other site in the first case, and would reset the connection there in the second. Recording the site of each such connection could separate them if the disk survives, and was not tried.
 The stall ends with the data center host's next packet.
 
-**Test.** `TestResumedFlowLeavesAnUnhealthyOwnerOnlyInAPair` failed without the fix, and has the expected failure. The script passes. No tester has seen the fix.
+**Test.** `TestIdleConnectionLeavesTheUnhealthyMasterOfAPair` failed without the fix, and has the expected failure. It loses the entry by silence instead of a restart. The script passes. No tester has seen the fix.

@@ -112,7 +112,7 @@ func TestFormerLANThatLeadsToPeersIsAnUplinkWhileTheLoopbackAddressIsMissing(t *
 }
 
 func TestLateRouteOfALoopbackPortsSourceTableMakesAnUplink(t *testing.T) {
-	installer, _ := startLoopbackPort(t, "lo", "route delete default\n"+
+	installer, checkDelivery := startLoopbackPort(t, "lo", "route delete default\n"+
 		"route add 10.0.3.0/25 via 198.18.6.1\nroute add default via 10.0.6.9 table 101\nrule add priority 101 from 192.0.2.7 table 101")
 	// The second pause outlasts the notifications of the new interfaces, so that only the route's own can cause a pass.
 	changes := exec.Command("sh", "-ec",
@@ -122,8 +122,9 @@ func TestLateRouteOfALoopbackPortsSourceTableMakesAnUplink(t *testing.T) {
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
-	installer.handlers.SetDelivery = func(*Delivery) {
-		if isGuardedAsUplink(installer, "isp") {
+	recordDelivery := installer.handlers.SetDelivery
+	installer.handlers.SetDelivery = func(delivery *Delivery) {
+		if recordDelivery(delivery); isGuardedAsUplink(installer, "isp") {
 			stop()
 		}
 	}
@@ -134,6 +135,9 @@ func TestLateRouteOfALoopbackPortsSourceTableMakesAnUplink(t *testing.T) {
 	checkLookups(t, map[string]string{"10.0.3.2": "device"})
 	if isGuardedAsUplink(installer, "lan") {
 		t.Error("the table of another source address has made an uplink of the LAN")
+	}
+	if err := checkDelivery(); err != nil {
+		t.Error(err)
 	}
 }
 

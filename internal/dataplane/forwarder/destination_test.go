@@ -89,14 +89,14 @@ func TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerOpened(t *testing.T) {
 	}
 }
 
-// resumeFlowOfUnhealthyOwner returns the site that a new process chooses for the first packets of its host, which the hub has bound.
-func resumeFlowOfUnhealthyOwner(t *testing.T, failoverDelay string) mesh.SiteID {
-	m := newTestMesh(t)
+// newMeshWithBoundOwner returns a mesh whose hub has bound serviceTuple for an hour, and the service's other site.
+// The hub is unhealthy from unhealthyTime, unless that is 0.
+func newMeshWithBoundOwner(t *testing.T, failoverDelay string, unhealthyTime *mesh.Time) (m *testMesh, backup *testSite) {
+	m = newTestMesh(t)
 	m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
 	m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return false }
-	unhealthyTime := m.now
-	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return unhealthyTime }
-	backup := m.addSite(2)
+	m.client.options.FindUnhealthyTime = func(mesh.Time, mesh.SiteID, *config.Service) mesh.Time { return *unhealthyTime }
+	backup = m.addSite(2)
 	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
 	m.advanceTime(time.Minute)
 	request := flow.Request{
@@ -106,26 +106,41 @@ func resumeFlowOfUnhealthyOwner(t *testing.T, failoverDelay string) mesh.SiteID 
 		t.Fatal(err)
 	}
 	m.advanceTime(time.Second)
-	m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))
-	m.waitUntil("the first packet", func() bool { return len(m.hub.device.written)+len(backup.device.written) > 0 })
-	m.advanceTime(3 * sweepInterval)
-	return m.client.cache.findEntry(serviceTuple).path.Site
+	return m, backup
 }
 
-func TestResumedFlowLeavesAnUnhealthyOwnerOnlyInAPair(t *testing.T) {
-	if site := resumeFlowOfUnhealthyOwner(t, "100ms"); site != 2 {
-		t.Errorf("the flow of a pair leads to site %d, expected the backup", site)
+// A new process cannot tell whether a flow is older than its owner's failure.
+func TestResumedFlowStaysAtASeparateSiteThatWasAlreadyUnhealthy(t *testing.T) {
+	var unhealthyTime mesh.Time
+	m, _ := newMeshWithBoundOwner(t, "3s", &unhealthyTime)
+	unhealthyTime = m.now
+	m.advanceTime(5 * sweepInterval)
+	for range 3 {
+		m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
+		m.advanceTime(sweepInterval)
 	}
-	site := resumeFlowOfUnhealthyOwner(t, "3s")
-	if site != 1 {
-		t.Errorf("the flow of separate sites leads to site %d, expected its owner", site)
+}
+
+func TestIdleConnectionLeavesTheUnhealthyMasterOfAPair(t *testing.T) {
+	checkSite := func(failoverDelay string) error {
+		var unhealthyTime mesh.Time
+		m, backup := newMeshWithBoundOwner(t, failoverDelay, &unhealthyTime)
+		m.hub.openConnection(m.client, serviceTuple.Reverse())
+		m.advanceTime(5 * sweepInterval)
+		unhealthyTime = m.now
+		m.advanceTime(2 * idleTimeout)
+		m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))
+		m.waitUntil("the first packet", func() bool { return len(m.hub.device.written)+len(backup.device.written) > 0 })
+		m.advanceTime(3 * sweepInterval)
+		if site := m.client.cache.findEntry(serviceTuple).path.Site; site != 2 {
+			return fmt.Errorf("with a failover_delay of %s the connection leads to site %d, expected the backup", failoverDelay, site)
+		}
+		return nil
 	}
-	// A pair with that failover_delay gives the branch the same inputs.
-	var violation error
-	if site != 2 {
-		violation = fmt.Errorf("the flow of a pair with a failover_delay of 3s leads to site %d, expected the backup", site)
+	if err := checkSite("100ms"); err != nil {
+		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, 635, violation)
+	knownbug.ExpectFailure(t, 635, checkSite("3s"))
 }
 
 func TestPacketsNeverShortenTheLeaseOfAClient(t *testing.T) {
