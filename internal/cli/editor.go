@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
-	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
@@ -137,14 +136,6 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	if err != nil {
 		return e.reportPlanError(err)
 	}
-	changesAddresses := slices.ContainsFunc(plan.Operations, func(operation *pathmeshv1.Operation) bool {
-		return operation.Kind == string(config.KindSite) || operation.Kind == string(config.KindService)
-	})
-	if e.dryRun && changesAddresses {
-		if err := e.addRemovedPrefixes(plan); err != nil {
-			return err
-		}
-	}
 	if e.dryRun || len(plan.Operations) == 0 {
 		return e.reportPreview(plan)
 	}
@@ -202,17 +193,13 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 		}
 		request.Successor = successor.ProvePossession(operator)
 	}
-	plan, err = e.requestPlan(e.options.newClient().Config, operator, request)
-	if refusal, ok := errors.AsType[*connect.Error](err); ok && e.needsUpgradedPlanner(refusal) {
-		plan, err = e.planAtReplica(operator, request, refusal)
-	}
+	plan, err = e.requestPlan(operator, request)
 	return plan, operator, err
 }
 
 // requestPlan also obtains the preview at every site, unless operator is nil.
-func (e *editor) requestPlan(
-	service pathmeshv1connect.ConfigServiceClient, operator *client.Operator, request *pathmeshv1.PlanEditRequest,
-) (*pathmeshv1.PlanEditResponse, error) {
+func (e *editor) requestPlan(operator *client.Operator, request *pathmeshv1.PlanEditRequest) (*pathmeshv1.PlanEditResponse, error) {
+	service := e.options.newClient().Config
 	plan, err := service.PlanEdit(e.command.Context(), request)
 	if operator != nil && len(plan.GetPreviewPayload()) > 0 {
 		request.PreviewSignature = operator.SignPreview(plan)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -24,22 +23,9 @@ func (o *globalOptions) fetchConfig(command *cobra.Command) (*config.Config, err
 
 // waitForNewestVersion returns once the gateway has every acknowledged edit. It fails without a quorum.
 func (o *globalOptions) waitForNewestVersion(command *cobra.Command) error {
-	// The gateway returns an empty plan only after a quorum read. One of the previous release does not, and the history shows if it lags.
-	service := o.newClient().Config
-	history := &pathmeshv1.ListHistoryResponse{}
-	state, err := service.GetLocalState(command.Context(), &pathmeshv1.GetLocalStateRequest{})
-	if err == nil && state.MaxFeatureLevel <= uint32(config.PreviousFeatureLevel) {
-		history, err = service.ListHistory(command.Context(), &pathmeshv1.ListHistoryRequest{Limit: 1})
-	}
-	if err != nil {
-		return err
-	}
+	// The gateway returns an empty plan only after a quorum read.
 	noChange := &pathmeshv1.PlanEditRequest_OperationList{OperationList: &pathmeshv1.OperationList{}}
-	plan, err := service.PlanEdit(command.Context(), &pathmeshv1.PlanEditRequest{Change: noChange})
-	if err == nil && len(history.Entries) > 0 && history.Entries[0].Version > plan.Version {
-		return connect.NewError(connect.CodeFailedPrecondition,
-			fmt.Errorf("this gateway runs version %d and has not yet received version %d", plan.Version, history.Entries[0].Version))
-	}
+	_, err := o.newClient().Config.PlanEdit(command.Context(), &pathmeshv1.PlanEditRequest{Change: noChange})
 	return err
 }
 

@@ -17,10 +17,10 @@ import (
 type FeatureLevel uint8
 
 // MaxFeatureLevel is the highest level that this release supports. A new mesh starts there.
-const MaxFeatureLevel FeatureLevel = 4
+const MaxFeatureLevel FeatureLevel = 5
 
 // PreviousFeatureLevel is the highest level that the previous release supports.
-const PreviousFeatureLevel FeatureLevel = 3
+const PreviousFeatureLevel FeatureLevel = 4
 
 // KindMesh is the one entry, without a name, that holds the feature level.
 const KindMesh Kind = "mesh"

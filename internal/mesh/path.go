@@ -6,6 +6,12 @@ type SiteID uint32
 // ServiceID identifies a multi-site service, with the same rules as SiteID.
 type ServiceID uint32
 
+// SegmentID identifies a segment: an isolated set of LANs, routes and flows, whose addresses may overlap those of other segments.
+type SegmentID uint16
+
+// DefaultSegment is the segment of every LAN interface and prefix that names no other.
+const DefaultSegment SegmentID = 0
+
 // UplinkIndex is the index of an uplink in its site's inventory entry.
 type UplinkIndex uint8
 

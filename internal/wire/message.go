@@ -25,6 +25,8 @@ const (
 	ProtocolReplica   Protocol = 0x50
 	ProtocolQuery     Protocol = 0x60
 	ProtocolRate      Protocol = 0x70
+	ProtocolRoute     Protocol = 0x80
+	ProtocolPathGroup Protocol = 0x90
 )
 
 // Protocol returns the protocol that owns t.

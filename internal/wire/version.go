@@ -7,6 +7,8 @@ const (
 	MinVersion = 2
 	// MaxVersion is the highest wire version that this release speaks.
 	MaxVersion = 3
+	// GroupVersion is the wire version whose data packets carry the label of their path group. No gateway advertises it yet.
+	GroupVersion = 4
 
 	// FirstNegotiatedVersion is the version that fixed the layout of a handshake. Version 1 accepts only itself.
 	FirstNegotiatedVersion = 2

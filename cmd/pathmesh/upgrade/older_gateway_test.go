@@ -9,7 +9,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/releasetest"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
@@ -28,7 +27,7 @@ func TestCommandsThroughAGatewayOfThePreviousRelease(t *testing.T) {
 		output, exitCode := older.runCommand("site", "revoke", "site-7", "--dry-run")
 		return exitCode == exitRefused && strings.Contains(output, "removed-prefixes")
 	})
-	older.waitForCommand("site revoke site-7", exitRefused, "--allow removed-prefixes", "--allow all")
+	older.waitForCommand("site revoke site-7", exitRefused, "--allow removed-prefixes")
 	older.waitForCommand("site revoke site-7 --allow removed-prefixes", 0)
 
 	sites[0].waitForCommand(fmt.Sprint("feature-level raise ", config.MaxFeatureLevel), 0)
@@ -37,7 +36,7 @@ func TestCommandsThroughAGatewayOfThePreviousRelease(t *testing.T) {
 	for _, replica := range sites[:config.ReplicaCount] {
 		replica.stopProcess()
 	}
-	older.waitForCommand("site set site-6 prefixes=10.99.0.0/24 --allow removed-prefixes", exitRefused, "no quorum: 0 replicas answered within 1.5s")
+	older.waitForCommand("site set site-6 prefixes=10.99.0.0/24 --allow removed-prefixes", exitRefused, "no quorum")
 }
 
 func TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease(t *testing.T) {
@@ -64,16 +63,7 @@ func TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease(t *testing.T) {
 	older.waitForCommand("policy rollback 2 --policies-only", 0)
 	older.waitForCommand("policy get payment", 0, "first")
 
-	// Neither of the two programs that take part in the plan can be changed.
 	older.program = previous
 	older.waitForCommand("policy set payment labels.edit=third", 0)
-	var refusal error
-	daemontest.WaitUntil(t, "the rollback is acknowledged, or refused for its history", func() bool {
-		output, exitCode := older.runCommand("policy", "rollback", "2")
-		if strings.Contains(output, "keep no version before") {
-			refusal = fmt.Errorf("the previous release's command cannot roll back across a restore: %s", output)
-		}
-		return refusal != nil || exitCode == 0
-	})
-	knownbug.ExpectFailure(t, 255, refusal)
+	older.waitForCommand("policy rollback 2", 0)
 }

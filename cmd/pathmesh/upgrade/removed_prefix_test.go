@@ -8,7 +8,7 @@ import (
 
 func TestRaiseListsPrefixesThatWereRemovedEarlier(t *testing.T) {
 	t.Parallel()
-	sites := startRelease(t, release{program: requireValue(buildCurrentRelease())(t), level: config.PreviousFeatureLevel})
+	sites := startRelease(t, release{program: requireValue(buildCurrentRelease())(t), level: 3})
 	branch := sites[siteCount-1]
 	original := requireValue(config.ReadGenesisFile(branch.getPath("genesis.bin")))(t).SiteByName("site-6").Prefixes[0]
 	branch.waitForCommand("site set site-6 prefixes=10.77.0.0/24 --allow all", 0)

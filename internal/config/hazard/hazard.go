@@ -112,9 +112,6 @@ func RejectUnallowed(findings []Finding, allowed []config.Hazard) error {
 	if len(hazards) == 0 {
 		return nil
 	}
-	if slices.Contains(hazards, string(config.HazardRemovedPrefixes)) {
-		fmt.Fprintf(&text, "\n  (a command of the previous release needs --allow %s)", config.HazardAll)
-	}
 	return fmt.Errorf("%w; if that is intended, repeat it with --allow %s%s", ErrHazardous, strings.Join(hazards, ","), text.String())
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // previousCommit is the latest release. Change it together with config.PreviousFeatureLevel.
-const previousCommit = "a5dadaf7ff8ae3817242e09913959967b357b1bb"
+const previousCommit = "ea1317e5af8ffb9b3b1ab03b0733fbbebd79e8f4"
 
 // BuildPrevious returns the path of the previous release's pathmesh program.
 // Without that commit, as in a source archive, it skips the test, unless the environment variable CI is set.

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"pathmesh.example/pathmesh/internal/config"
 )
 
 // rebootWithoutData leaves the site as after a boot with an emptied data directory, before its gateway starts.
@@ -67,7 +65,7 @@ func TestRemovedPrefixesStayGuardedUntilReleased(t *testing.T) {
 
 func TestNoCleartextForAPrefixThatWasRemovedBeforeTheRaise(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, meshOptions{featureLevel: config.PreviousFeatureLevel})
+	m := newMesh(t, meshOptions{featureLevel: 3})
 	m.startDaemons()
 	m.addLaterPrefixes()
 	m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64 --allow removed-prefixes")
