@@ -107,9 +107,7 @@ func (p *branch) sealRequest() []byte {
 	})
 	nonce := wire.NewNonce(wire.PacketControl, requestPath, p.requestCount)
 	message := request.Append(header[len(header):])
-	if keys.WireVersion >= wire.MessageRateVersion {
-		message = append(message, byte(wire.NewMessageRate(wire.MaxMessageRate)))
-	}
+	message = append(message, byte(wire.NewMessageRate(wire.MaxMessageRate)))
 	return keys.SendCipher.Seal(&p.shard.cipherScratch, header, nonce, message, header)
 }
 
@@ -129,9 +127,7 @@ func (p *branch) openAnswer(packet []byte) (requestTime wire.Timestamp, isAnswer
 	if err != nil || len(message) == 0 || wire.MessageType(message[0]).Protocol() != wire.ProtocolProbe {
 		return 0, false
 	}
-	if p.session.Sessions[index].WireVersion >= wire.MessageRateVersion {
-		message = message[:len(message)-1]
-	}
+	message = message[:len(message)-1] // without the advertised rate
 	answer, err := wire.ParseProbe(message)
 	return answer.Echo.SendTime, err == nil && answer.Echo.IsValid
 }

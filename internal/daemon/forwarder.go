@@ -12,7 +12,6 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/transport"
 )
@@ -38,7 +37,6 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		ConnectionFile:    filepath.Join(d.settings.DataDirectory, "connections.bin"),
 		InitiatorFile:     filepath.Join(d.settings.DataDirectory, "initiators.bin"),
 		InitiatorCopyFile: filepath.Join(d.settings.RuntimeDirectory, "initiators.bin"),
-		IsUpgrade:         flow.HasJournalOfSecondRelease(d.storage),
 		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 			return d.gateway.Shards().HasLeftService(now, site, service)
 		},

@@ -53,7 +53,7 @@ func (s *Service) SetPreviewHandler(handler PreviewHandler) { s.previewHandler =
 func (s *Service) CollectPreview(now mesh.Time, request preview.Request, onResult func(result *PreviewResult)) {
 	active, result := s.gateway.Config(), newPreviewResult()
 	s.startSurvey(now, hubTimeout, func(now mesh.Time, surveyed *survey) {
-		assignments := assignSites(active, s.site, s.selectPreviewHubs(surveyed))
+		assignments := assignSites(active, s.site, surveyed.hubs)
 		s.startFanOut(now, &fanOut{
 			kind: kindCollectPreview, sites: slices.Sorted(maps.Keys(assignments)), deadline: now.Add(previewPollTimeout + time.Second),
 			getPayload: func(collector mesh.SiteID) []byte {
@@ -70,22 +70,6 @@ func (s *Service) CollectPreview(now mesh.Time, request preview.Request, onResul
 			onDone: func(mesh.Time) { onResult(result) },
 		})
 	})
-}
-
-// selectPreviewHubs omits the hubs of a release without previews. The local site takes over the later sites that they hear.
-func (s *Service) selectPreviewHubs(surveyed *survey) []surveyedHub {
-	const firstPreviewLevel = 4
-	hubs := slices.DeleteFunc(surveyed.hubs, func(hub surveyedHub) bool {
-		return hub.site != s.site && surveyed.states[hub.site].MaxFeatureLevel < firstPreviewLevel
-	})
-	localIndex := slices.IndexFunc(hubs, func(hub surveyedHub) bool { return hub.site == s.site })
-	for site, state := range surveyed.states {
-		isHeard := slices.ContainsFunc(hubs, func(hub surveyedHub) bool { return hub.heardSites.Contains(site) })
-		if !isHeard && state.MaxFeatureLevel >= firstPreviewLevel && localIndex >= 0 {
-			hubs[localIndex].heardSites.Add(site)
-		}
-	}
-	return hubs
 }
 
 func (s *Service) answerCollectPreview(now mesh.Time, incoming request) *RefusalError {

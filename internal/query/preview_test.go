@@ -53,29 +53,3 @@ func TestPreviewNeedsAnOperatorsSignature(t *testing.T) {
 		}
 	}
 }
-
-func TestPreviewReachesUpgradedSitesBehindOlderHubs(t *testing.T) {
-	network := newTestNetwork(configtest.New(t, int(originSite)+3))
-	older, upgraded := stateGroup{SiteState: SiteState{1, 3}}, stateGroup{SiteState: SiteState{1, config.MaxFeatureLevel}}
-	for _, node := range network.nodes[1:] {
-		if !node.config.IsHub(node.site) {
-			upgraded.Sites.Add(node.site)
-			continue
-		}
-		older.Sites.Add(node.site)
-		delete(node.responders, kindCollectPreview)
-		delete(node.responders, kindPreview)
-		node.responders[kindSurvey].answer = func(now mesh.Time, incoming request) *RefusalError {
-			incoming.reply(now, encodePayload([]stateGroup{older, upgraded}))
-			return nil
-		}
-	}
-	network.nodes[originSite].responders[kindSurvey].answer = func(now mesh.Time, incoming request) *RefusalError {
-		incoming.reply(now, encodePayload([]stateGroup{older}))
-		return nil
-	}
-	result := network.collectPreview(t, configtest.OperatorKey().Public(), configtest.OperatorKey())
-	if result.Answered.Count() != upgraded.Sites.Count() {
-		t.Errorf("%d sites answered, expected %d", result.Answered.Count(), upgraded.Sites.Count())
-	}
-}

@@ -118,15 +118,10 @@ func (t *Transport) computeInitialRate(site mesh.SiteID, threadCount int) float6
 	return min(initialCapacity*float64(max(threadCount, 1))/float64(t.config.SiteCount()), wire.MaxMessageRate)
 }
 
-// resetAdvertisedRate assumes the initial rate of p until it states one. An older release never states a rate.
+// resetAdvertisedRate assumes the initial rate of p until it states one.
 func (t *Transport) resetAdvertisedRate(p *peer) {
 	p.advertisedRate = wire.NewMessageRate(wire.MaxMessageRate)
-	if p.current != nil && p.current.keys.WireVersion >= wire.MessageRateVersion {
+	if p.current != nil {
 		p.advertisedRate = wire.NewMessageRate(t.computeInitialRate(p.site.ID, 1))
 	}
-}
-
-// carriesRate reports whether the advertised rate follows a message of messageType in the session.
-func (s *session) carriesRate(messageType wire.MessageType) bool {
-	return messageType.CarriesRate() && s.keys.WireVersion >= wire.MessageRateVersion
 }

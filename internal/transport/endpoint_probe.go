@@ -10,7 +10,7 @@ import (
 // An uplink can test another endpoint before it moves there. The caller binds that endpoint and carries the datagrams.
 
 // SealEndpointProbes returns a probe from source for each tunnel of uplink on which site was recently heard.
-// A probe that cannot be sent, as to an older release, has no payload.
+// Without a session, a probe has no payload.
 func (t *Transport) SealEndpointProbes(now mesh.Time, site mesh.SiteID, uplink mesh.UplinkIndex, source netip.AddrPort) map[mesh.Path]mesh.Datagram {
 	probes, p := map[mesh.Path]mesh.Datagram{}, t.peers.Get(site)
 	message := wire.AppendEndpointProbe(nil, wire.MessageEndpointProbe, wire.EndpointProbe{SendTime: now, Source: source})
@@ -19,7 +19,7 @@ func (t *Transport) SealEndpointProbes(now mesh.Time, site mesh.SiteID, uplink m
 			continue
 		}
 		probe := mesh.Datagram{Uplink: uplink, Remote: endpoint}
-		if t.GetWireVersion(site) >= wire.EndpointProbeVersion {
+		if p.current != nil {
 			probe.Payload = t.sealMessage(nil, p.current, path, mesh.Routine, message)
 		}
 		probes[path] = probe

@@ -29,13 +29,3 @@ func TestEndpointProbeIsEchoedAndMovesNoTunnel(t *testing.T) {
 		}
 	}
 }
-
-func TestSecondReleaseGetsNoEndpointProbe(t *testing.T) {
-	n, path := newTestNetwork(t), mesh.Path{Site: 2}
-	n.getNode(path.Site).versions.Highest = 2
-	n.measureEcho(1, path)
-	probe, isListed := n.getNode(1).SealEndpointProbes(n.now, path.Site, path.Local, netip.MustParseAddrPort("192.0.2.9:1"))[path]
-	if !isListed || probe.Payload != nil {
-		t.Errorf("isListed is %t and the payload %x, expected a tunnel without a probe", isListed, probe.Payload)
-	}
-}

@@ -10,9 +10,6 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// syntheticIVVersion is the wire version from which a PacketCipher has its outer layer.
-const syntheticIVVersion = 3
-
 // PacketCipher protects one direction of a session. It is safe for concurrent use.
 //
 // Its inner layer is a standard AEAD. A process that is resumed from a memory snapshot repeats that AEAD's nonces, so an outer
@@ -21,7 +18,7 @@ const syntheticIVVersion = 3
 // The outer layer is a bijection under independent keys, so an attack on both layers is also one on the inner AEAD alone.
 type PacketCipher struct {
 	inner     cipher.AEAD
-	tagCipher cipher.Block // nil below syntheticIVVersion
+	tagCipher cipher.Block
 	// streamCipher serves as a stream cipher, and its tag is discarded. Unlike cipher.NewCTR, it does not allocate.
 	streamCipher cipher.AEAD
 }
@@ -34,10 +31,7 @@ type CipherScratch struct {
 }
 
 // newPacketCiphers returns the ciphers of a session's two directions, which share the outer layer.
-func newPacketCiphers(newAEAD func([32]byte) cipher.AEAD, wireVersion uint8, sendKey, receiveKey [32]byte) (send, receive *PacketCipher) {
-	if wireVersion < syntheticIVVersion {
-		return &PacketCipher{inner: newAEAD(sendKey)}, &PacketCipher{inner: newAEAD(receiveKey)}
-	}
+func newPacketCiphers(newAEAD func([32]byte) cipher.AEAD, sendKey, receiveKey [32]byte) (send, receive *PacketCipher) {
 	var sharedKey [32]byte
 	subtle.XORBytes(sharedKey[:], sendKey[:], receiveKey[:])
 	tagCipher, streamCipher := newAES(deriveKey(sharedKey, "pathmesh tag key")), newAEAD(deriveKey(sharedKey, "pathmesh stream key"))
@@ -59,9 +53,6 @@ func deriveKey(secret [32]byte, info string) [32]byte {
 func (c *PacketCipher) Seal(scratch *CipherScratch, buffer []byte, nonce wire.Nonce, plaintext, associatedData []byte) []byte {
 	scratch.nonce = nonce
 	packet := c.inner.Seal(buffer, scratch.nonce[:], plaintext, associatedData)
-	if c.tagCipher == nil {
-		return packet
-	}
 	ciphertext, tag := packet[len(buffer):len(packet)-wire.TagSize], packet[len(packet)-wire.TagSize:]
 	c.tagCipher.Encrypt(scratch.iv[:], tag)
 	c.streamCipher.Seal(ciphertext[:0], scratch.iv[:len(nonce)], ciphertext, nil) // in place; overwrites tag
@@ -71,7 +62,7 @@ func (c *PacketCipher) Seal(scratch *CipherScratch, buffer []byte, nonce wire.No
 
 // Open authenticates ciphertext, which ends with its tag, and appends the plaintext to buffer, with the rules of cipher.AEAD on overlap.
 func (c *PacketCipher) Open(scratch *CipherScratch, buffer []byte, nonce wire.Nonce, ciphertext, associatedData []byte) ([]byte, error) {
-	if tagOffset := len(ciphertext) - wire.TagSize; c.tagCipher != nil && tagOffset >= 0 {
+	if tagOffset := len(ciphertext) - wire.TagSize; tagOffset >= 0 {
 		iv := ciphertext[tagOffset:]
 		ciphertext = c.streamCipher.Seal(scratch.innerPacket[:0], iv[:len(nonce)], ciphertext[:tagOffset], nil)
 		c.tagCipher.Decrypt(ciphertext[tagOffset:], iv)

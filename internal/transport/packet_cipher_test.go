@@ -14,18 +14,15 @@ import (
 func TestPacketCipherMatchesTestVectors(t *testing.T) {
 	nonce, plaintext, header := wire.Nonce{4}, []byte("twenty bytes of text"), []byte("header")
 	for _, testCase := range []struct {
-		newAEAD     func([32]byte) cipher.AEAD
-		wireVersion uint8
-		expected    string
+		newAEAD  func([32]byte) cipher.AEAD
+		expected string
 	}{
-		{newAESGCM, 2, "d83e85fcf855165b94450a86fde6d149b9de5d6f1eea40cdc9a0a6e4f77bf93144ad6793"},
-		{newAESGCM, 3, "5542fcb1a4978c323fef06cdf87b5b612a7bb200b251366dc1cf4a804f989785bc721b15"},
-		{newChaChaPoly, 2, "311c23790f16e1122bebe81c85f0471a442cc3325d340308345308683be0c07cced0e3f5"},
-		{newChaChaPoly, 3, "6d708b04334cf261c5ad090930b858d3022e31575e32391c050dcd7018f19e7fe5c612d3"},
+		{newAESGCM, "5542fcb1a4978c323fef06cdf87b5b612a7bb200b251366dc1cf4a804f989785bc721b15"},
+		{newChaChaPoly, "6d708b04334cf261c5ad090930b858d3022e31575e32391c050dcd7018f19e7fe5c612d3"},
 	} {
 		var scratch CipherScratch
-		send, reflection := newPacketCiphers(testCase.newAEAD, testCase.wireVersion, [32]byte{1}, [32]byte{2})
-		_, receive := newPacketCiphers(testCase.newAEAD, testCase.wireVersion, [32]byte{2}, [32]byte{1})
+		send, reflection := newPacketCiphers(testCase.newAEAD, [32]byte{1}, [32]byte{2})
+		_, receive := newPacketCiphers(testCase.newAEAD, [32]byte{2}, [32]byte{1})
 		packet := send.Seal(&scratch, nil, nonce, plaintext, header)
 		if actual := hex.EncodeToString(packet); actual != testCase.expected {
 			t.Errorf("packet %s, expected %s", actual, testCase.expected)
@@ -52,16 +49,14 @@ func TestPacketCipherMatchesTestVectors(t *testing.T) {
 
 // A relay leg has only associated data. Under one nonce GMAC is affine in it, which reveals its key and permits forgeries.
 func TestRepeatedNonceRevealsNoRelationOfTags(t *testing.T) {
-	for wireVersion, isAffine := range map[uint8]bool{2: true, 3: false} {
-		send, _ := newPacketCiphers(newAESGCM, wireVersion, [32]byte{1}, [32]byte{2})
-		var sum [wire.TagSize]byte
-		for header := range byte(4) {
-			for offset, value := range send.Seal(new(CipherScratch), nil, wire.Nonce{}, nil, []byte{header}) {
-				sum[offset] ^= value
-			}
+	send, _ := newPacketCiphers(newAESGCM, [32]byte{1}, [32]byte{2})
+	var sum [wire.TagSize]byte
+	for header := range byte(4) {
+		for offset, value := range send.Seal(new(CipherScratch), nil, wire.Nonce{}, nil, []byte{header}) {
+			sum[offset] ^= value
 		}
-		if (sum == [wire.TagSize]byte{}) != isAffine {
-			t.Errorf("wire version %d: the XOR of four tags is %x, expected zero: %t", wireVersion, sum, isAffine)
-		}
+	}
+	if sum == [wire.TagSize]byte{} {
+		t.Error("the XOR of four tags is zero, expected no affine relation")
 	}
 }

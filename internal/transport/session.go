@@ -36,9 +36,9 @@ type SessionKeys struct {
 	PeerBootNonce             uint64              // identifies the peer's process
 }
 
-// NewSessionKeys returns the ciphers of the highest wire version, on AES-GCM, for the keys of the two directions.
+// NewSessionKeys returns the ciphers, on AES-GCM, for the keys of the two directions.
 func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8) SessionKeys {
-	sendCipher, receiveCipher := newPacketCiphers(newAESGCM, wire.MaxVersion, sendKey, receiveKey)
+	sendCipher, receiveCipher := newPacketCiphers(newAESGCM, sendKey, receiveKey)
 	return SessionKeys{SendCipher: sendCipher, ReceiveCipher: receiveCipher, SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
 }
 
@@ -74,7 +74,7 @@ func (t *Transport) newSession(
 		PeerBootNonce: remote.BootNonce, WireVersion: min(t.versions.Highest, remote.MaxVersion),
 		PeerFeatureLevel: config.FeatureLevel(remote.MaxFeatureLevel),
 	}
-	keys.SendCipher, keys.ReceiveCipher = newPacketCiphers(newAEAD, keys.WireVersion, sendState.UnsafeKey(), receiveState.UnsafeKey())
+	keys.SendCipher, keys.ReceiveCipher = newPacketCiphers(newAEAD, sendState.UnsafeKey(), receiveState.UnsafeKey())
 	return &session{
 		keys:         keys,
 		handshakeID:  id,
@@ -124,7 +124,7 @@ func (t *Transport) sealMessage(buffer []byte, s *session, path mesh.Path, urgen
 	})
 	nonce := wire.NewNonce(wire.PacketControl, path, stream.sendCounter)
 	stream.sendCounter++
-	if len(message) > 0 && s.carriesRate(wire.MessageType(message[0])) {
+	if len(message) > 0 && wire.MessageType(message[0]).CarriesRate() {
 		message = append(append(header[len(header):], message...), byte(t.capacity.advertised)) // encrypted in place
 	}
 	return s.keys.SendCipher.Seal(&t.cipherScratch, header, nonce, message, header)

@@ -22,7 +22,7 @@ func TestSessionUsesHighestCommonWireVersion(t *testing.T) {
 	}{
 		"equal":           {newRange(2, 3), newRange(2, 3), 3},
 		"newer initiator": {newRange(3, 5), newRange(2, 4), 4},
-		"newer responder": {newRange(2, 2), newRange(2, 9), 2},
+		"newer responder": {newRange(3, 3), newRange(3, 9), 3},
 	} {
 		network := newTestNetwork(t)
 		initiator, responder := network.getNode(branchA), network.getNode(branchB)
@@ -44,6 +44,7 @@ func TestSiteThatSendsLearnsWhyItIsRefused(t *testing.T) {
 		expectedText         string
 	}{
 		"peer before negotiation": {newRange(2, 2), newRange(1, 1), "site-4 runs an older release, with wire version 1"},
+		"peer of wire version 2":  {newRange(wire.MinVersion, wire.MaxVersion), newRange(2, 2), "an older release, with wire version 2"},
 		"older peer":              {newRange(4, 5), newRange(2, 3), "site-4 runs an older release, with wire version 3"},
 		"newer peer":              {newRange(2, 3), newRange(4, 5), "site-4 runs a newer release, which needs wire version 4"},
 	} {

@@ -23,7 +23,7 @@ func IsCompressible(message []byte) bool {
 		MessageType(message[0]).Protocol() == ProtocolReplica
 }
 
-// CompressMessage returns a message that ParseConfigMessage decodes like message. The second release does not know it.
+// CompressMessage returns a message that ParseConfigMessage decodes like message.
 func CompressMessage(message []byte) []byte {
 	buffer := bytes.NewBuffer([]byte{byte(typeCompressedMessage)})
 	writer, _ := flate.NewWriter(buffer, flate.BestSpeed) // fails only for an invalid level

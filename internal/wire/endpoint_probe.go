@@ -7,9 +7,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// EndpointProbeVersion is the wire version that has these messages. An older release would move the tunnel to a probe's source.
-const EndpointProbeVersion = 3
-
 // The messages that test a second local endpoint of a tunnel, which stays where it is.
 const (
 	MessageEndpointProbe = MessageType(ProtocolTransport) + 0x0d // EndpointProbe, from the endpoint under test

@@ -16,9 +16,6 @@ const (
 	MessageFlowAck
 )
 
-// OfferVersion is the first wire version with FlowDwell.Offer, FlowRecord.TupleProof and FlowDeny.
-const OfferVersion = 3
-
 // MaxFlowRecordSize bounds the encoded length of one FlowRecord.
 const MaxFlowRecordSize = 128
 
@@ -71,7 +68,7 @@ type FlowRecord struct {
 	Rate     uint64 // bit/s
 	Dwell    FlowDwell
 	Tuple    FlowTuple // zero if the flow has none, or the receiver has acknowledged it
-	// TupleProof is optional and needs a Tuple and OfferVersion. Only the owner can compute it, and a restore record returns it unchanged.
+	// TupleProof is optional and needs a Tuple. Only the owner can compute it, and a restore record returns it unchanged.
 	TupleProof uint64
 }
 
@@ -92,7 +89,7 @@ type FlowDwell struct {
 	IsUnconfirmed bool          // the last move may not have taken effect at the owner
 	IsLongLived   bool          // the flow is a connection that must outlast a long silence after its restoration
 	IsSuspended   bool          // no packet of the flow may be sent
-	// The owner may commit Offer once the record is acknowledged. A restore record returns it unchanged. It needs OfferVersion.
+	// The owner may commit Offer once the record is acknowledged. A restore record returns it unchanged.
 	HasOffer bool
 	Offer    FlowDecision
 }
@@ -120,7 +117,7 @@ const (
 
 	flowIsUnconfirmed = 0x20
 	flowHasOffer      = 0x40
-	flowIsLongLived   = 0x80 // wire version 2 ignores it
+	flowIsLongLived   = 0x80
 	flowIsSuspended   = 0x01 // likewise. With flowHasLegacyPath, the bit is part of an uplink index.
 	flowHasLegacyPath = 0x10
 

@@ -39,7 +39,7 @@ type SessionParameters struct {
 	// The sender's release and processor.
 	MaxVersion, MaxFeatureLevel uint8
 	HasAESInstructions          bool
-	// RunsFirstVersion means that the sender's configuration is version 1. An older release never sets it.
+	// RunsFirstVersion means that the sender's configuration is version 1.
 	RunsFirstVersion bool
 }
 

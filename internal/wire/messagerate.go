@@ -2,9 +2,6 @@ package wire
 
 import "math"
 
-// MessageRateVersion is the first wire version in which a MessageRate follows some messages.
-const MessageRateVersion = 3
-
 // CarriesRate reports whether a MessageRate follows a message of type t: a probe, or a short message that a busy hub sends sooner.
 func (t MessageType) CarriesRate() bool {
 	switch t {

@@ -4,7 +4,7 @@ package wire
 // MinVersion rises when the code for an old version is removed.
 const (
 	// MinVersion is the lowest wire version that this release speaks.
-	MinVersion = 2
+	MinVersion = 3
 	// MaxVersion is the highest wire version that this release speaks.
 	MaxVersion = 3
 	// GroupVersion is the wire version whose data packets carry the label of their path group. No gateway advertises it yet.

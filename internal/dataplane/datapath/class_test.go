@@ -78,16 +78,6 @@ func TestResumingClassRevealsNoOldLoss(t *testing.T) {
 	m.expectLostCount(directPath, 0)
 }
 
-func TestOlderSessionHasOneCounterForAllClasses(t *testing.T) {
-	m := newTestMesh(t)
-	m.codecs[source].getPeerState(target).Current.WireVersion = ExtendedVersion - 1
-	for index, dscp := range []policy.DSCP{0, expedited, 0} {
-		if header, _ := wire.ParseSessionHeader(m.sealClass(directPath, dscp)); header.Counter != uint32(index) {
-			t.Errorf("packet %d has the counter %d", index, header.Counter)
-		}
-	}
-}
-
 func TestKeyLimitCoversAllStreams(t *testing.T) {
 	m := newTestMesh(t)
 	usage := &m.codecs[source].getSendSession(target).keyUsage

@@ -33,9 +33,6 @@ const (
 
 	legPriorityShift = 4
 	legCopyOffset    = 7
-
-	// ExtendedVersion is the wire version from which each outer DSCP has its own counters, and the forwarder has more kinds of payload.
-	ExtendedVersion = 3
 )
 
 // Codec holds the data plane's view of all sessions. It is safe for concurrent use.
@@ -179,9 +176,6 @@ func (c *Codec) getSendStream(path mesh.Path, packetType wire.PacketType, urgenc
 	if current == nil {
 		return nil
 	}
-	if current.keys.WireVersion < ExtendedVersion {
-		urgency = mesh.Routine
-	}
 	return c.ensureStream(current, streamKey{path: path, packetType: packetType, urgency: urgency})
 }
 
@@ -192,18 +186,6 @@ func (c *Codec) getSendSession(site mesh.SiteID) *session {
 		return p.findSession(p.state.Current.ReceiveKeyID)
 	}
 	return nil
-}
-
-// IsExtended reports whether the session for sending to site has at least ExtendedVersion.
-func (c *Codec) IsExtended(site mesh.SiteID) bool {
-	current := c.getSendSession(site)
-	return current != nil && current.keys.WireVersion >= ExtendedVersion
-}
-
-// IsLegacy reports whether there is a session for sending to site, and it is below ExtendedVersion.
-func (c *Codec) IsLegacy(site mesh.SiteID) bool {
-	current := c.getSendSession(site)
-	return current != nil && current.keys.WireVersion < ExtendedVersion
 }
 
 // TakeRekeyRequests returns, once, the sites whose sessions have used half of their key's limit or of a stream's counters.
@@ -251,7 +233,7 @@ func (c *Codec) findReceiveStream(path mesh.Path, header wire.SessionHeader) (*s
 	if s == nil {
 		return nil, streamKey{}, nil
 	}
-	key := s.newReceiveKey(path, header)
+	key := newReceiveKey(path, header)
 	return s, key, s.streams[key]
 }
 

@@ -61,7 +61,7 @@ func (o *Opener) Open(
 		return nil, Route{}, false
 	}
 	stream.state.mtu.RecordReceived(size)
-	_, counter := stream.session.splitCounter(header.Counter)
+	_, counter := splitCounter(header.Counter)
 	sendTime := timestamp(binary.BigEndian.Uint32(datagram[wire.SessionHeaderSize:]))
 	o.receipt = Receipt{stream: stream, counter: counter, sendTime: sendTime, arrivalTime: arrivalTime}
 	return payload, Route{Path: path, IsProbe: header.Type == wire.PacketPathProbe}, true
@@ -138,7 +138,7 @@ func (o *Opener) openPacket(
 	if stream == nil {
 		stream = o.codec.ensureStream(session, key)
 	}
-	if _, counter := session.splitCounter(header.Counter); !stream.acceptCounter(counter) {
+	if _, counter := splitCounter(header.Counter); !stream.acceptCounter(counter) {
 		return nil, nil
 	}
 	return plaintext, stream
@@ -148,7 +148,7 @@ func (o *Opener) openPacket(
 func (o *Opener) findStream(path mesh.Path, header wire.SessionHeader) (*session, streamKey, *stream) {
 	generation := o.codec.generation.Load()
 	if last := o.lastFound; last != nil && generation == o.generation && last.session.keys.ReceiveKeyID == header.KeyID &&
-		last.streamKey == last.session.newReceiveKey(path, header) {
+		last.streamKey == newReceiveKey(path, header) {
 		return last.session, last.streamKey, last
 	}
 	found, key, stream := o.codec.findReceiveStream(path, header)

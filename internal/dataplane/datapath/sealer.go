@@ -48,7 +48,7 @@ type Hop struct {
 	Urgency  mesh.Urgency
 	Overhead int                // bytes that Seal adds to a payload
 	MTU      *pmtu.Path         // nil for a transit route
-	Marks    *marking.Validator // nil below ExtendedVersion; that of the outbound leg for a transit route
+	Marks    *marking.Validator // that of the outbound leg for a transit route
 }
 
 // GetOverhead returns the bytes that encapsulation adds to a payload on path.
@@ -95,7 +95,7 @@ func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
 	case route.IsTransit():
 		s.endToEnd, s.leg, s.otherLeg = nil, s.codec.getSendStream(tunnel, wire.PacketDataFromRelay, urgency), route.InboundLeg
 		hop.Overhead, ok = legOverhead, s.leg != nil
-		if ok && s.leg.session.keys.WireVersion >= ExtendedVersion {
+		if ok {
 			hop.Marks = &s.leg.state.marks
 		}
 	case route.Path.IsRelayed():
@@ -108,10 +108,7 @@ func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
 	}
 	if s.endToEnd != nil {
 		keys := s.endToEnd.session.keys
-		hop.MTU = &s.endToEnd.state.mtu
-		if keys.WireVersion >= ExtendedVersion {
-			hop.Marks = &s.endToEnd.state.marks
-		}
+		hop.MTU, hop.Marks = &s.endToEnd.state.mtu, &s.endToEnd.state.marks
 		ok = ok && (route.PeerBootNonce == 0 || route.PeerBootNonce == keys.PeerBootNonce)
 	}
 	if ok {
@@ -129,8 +126,8 @@ func (s *Sealer) SetDSCP(dscp policy.DSCP) {
 
 // findClassStream returns the stream for dscp in the session of current, which may be nil.
 func (s *Sealer) findClassStream(current *stream, dscp policy.DSCP) *stream {
-	if current == nil || current.session.keys.WireVersion < ExtendedVersion {
-		return current
+	if current == nil {
+		return nil
 	}
 	return s.codec.ensureStream(current.session, streamKey{path: current.path, packetType: current.packetType, dscp: dscp})
 }

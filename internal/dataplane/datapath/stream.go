@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// classCounterBits of a header's counter number the packet, and the others are its DSCP. See ExtendedVersion.
+	// classCounterBits of a header's counter number the packet, and the others are its DSCP.
 	classCounterBits = 26
+	// counterLimit is the number of counters that each stream has.
+	counterLimit = 1 << classCounterBits
 
 	// RFC 9001, appendix B.1.1, permits 2^28 packets of up to 2 KiB under one AES-GCM key. A larger packet counts as several.
 	// Control packets share the key, and maxKeyUsage leaves them a sixteenth.
@@ -26,8 +28,8 @@ const (
 type streamKey struct {
 	path       mesh.Path
 	packetType wire.PacketType
-	dscp       policy.DSCP  // as sent; always 0 below ExtendedVersion
-	urgency    mesh.Urgency // selects the receiver's socket; always mesh.Routine below ExtendedVersion
+	dscp       policy.DSCP  // as sent
+	urgency    mesh.Urgency // selects the receiver's socket
 }
 
 // newNonce returns the nonce of a packet with header on path, as its sender sees it.
@@ -57,22 +59,14 @@ type stream struct {
 	replayFilter *replay.Filter // nil until a packet is received
 }
 
-// getCounterLimit returns the number of counters that each stream of s has.
-func (s *session) getCounterLimit() uint64 {
-	if s.keys.WireVersion < ExtendedVersion {
-		return 1 << 32
-	}
-	return 1 << classCounterBits
-}
-
 // splitCounter decodes the counter of a received header.
-func (s *session) splitCounter(field uint32) (dscp policy.DSCP, counter uint32) {
-	counter = field & uint32(s.getCounterLimit()-1)
+func splitCounter(field uint32) (dscp policy.DSCP, counter uint32) {
+	counter = field & (counterLimit - 1)
 	return policy.DSCP((field - counter) >> classCounterBits), counter
 }
 
-func (s *session) newReceiveKey(path mesh.Path, header wire.SessionHeader) streamKey {
-	dscp, _ := s.splitCounter(header.Counter)
+func newReceiveKey(path mesh.Path, header wire.SessionHeader) streamKey {
+	dscp, _ := splitCounter(header.Counter)
 	return streamKey{path: path, packetType: header.Type, dscp: dscp, urgency: header.Urgency}
 }
 
@@ -92,7 +86,7 @@ func (s *session) newStream(key streamKey) *stream {
 	}
 	created.class = created.counters.ensureClass(key.dscp)
 	shared := &created.class.numberings[key.urgency]
-	if sentCount := shared.sentCount.Load(); sentCount-shared.sentBase >= s.getCounterLimit()/2 {
+	if sentCount := shared.sentCount.Load(); sentCount-shared.sentBase >= counterLimit/2 {
 		shared.sentBase = sentCount
 	}
 	created.numbering, created.sentBase = shared, shared.sentBase
@@ -101,10 +95,10 @@ func (s *session) newStream(key streamKey) *stream {
 
 // takeCounter returns the counter for the header of a packet of size bytes. ok is false if the stream or its key is used up.
 func (s *stream) takeCounter(size int) (field uint32, needsRekey, ok bool) {
-	counter, limit := s.numbering.sentCount.Add(1)-1-s.sentBase, s.session.getCounterLimit()
+	counter := s.numbering.sentCount.Add(1) - 1 - s.sentBase
 	usage := s.session.keyUsage.Add(1 + uint64(size)/keyUsageUnit)
 	field = uint32(s.dscp)<<classCounterBits | uint32(counter)
-	return field, counter >= limit/2 || usage >= rekeyUsage, counter < limit && usage <= maxKeyUsage
+	return field, counter >= counterLimit/2 || usage >= rekeyUsage, counter < counterLimit && usage <= maxKeyUsage
 }
 
 // acceptCounter records the counter of an authenticated packet and reports whether it is not a replay.

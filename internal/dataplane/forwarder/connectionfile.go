@@ -6,8 +6,6 @@ import (
 	"errors"
 	"os"
 	"time"
-
-	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 // Options.ConnectionFile is a log of the changes of a connectionSet. Each is appended at once, so it outlasts a crash of the process.
@@ -66,21 +64,8 @@ func appendRecords(path string, records []cutOffRecord) error {
 	return errors.Join(binary.Write(file, binary.BigEndian, records), file.Close())
 }
 
-// loadUpgradeWindow returns what remains of serviceIdleTimeout since the last upgrade, which is the modification time of the file at path.
-func loadUpgradeWindow(path string, isUpgrade bool) (time.Duration, error) {
-	if isUpgrade {
-		return serviceIdleTimeout, durable.ReplaceFile(path, nil, 0o600)
-	}
-	if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) >= 0 {
-		return max(0, serviceIdleTimeout-time.Since(info.ModTime())), nil
-	}
-	return 0, nil
-}
-
 func (f *Forwarder) loadConnections() {
 	var err error
-	f.control.upgradeWindow, err = loadUpgradeWindow(f.options.ConnectionFile+".upgrade", f.options.IsUpgrade)
-	f.reportConnectionError(err)
 	if f.connections, err = readConnections(f.options.ConnectionFile); err != nil {
 		f.options.Logger.Warn("the initiators of open TCP connections may be lost", "path", f.options.ConnectionFile, "error", err)
 	}

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -61,24 +60,6 @@ func TestFullConnectionSetReplacesTheLeastRecentlyActive(t *testing.T) {
 	for number, expected := range []mesh.SiteID{3, 0, 3} {
 		if initiator := set.findInitiator(newNumberedKey(number)); initiator != expected {
 			t.Errorf("connection %d has the initiator %d, expected %d", number, initiator, expected)
-		}
-	}
-}
-
-func TestUpgradeWindowOutlastsARestart(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "upgrade")
-	if window, _ := loadUpgradeWindow(path, false); window != 0 {
-		t.Errorf("the window without an upgrade is %v, expected 0", window)
-	}
-	if window, err := loadUpgradeWindow(path, true); window != serviceIdleTimeout || err != nil {
-		t.Fatalf("the window is %v with the error %v, expected %v", window, err, serviceIdleTimeout)
-	}
-	for age, maxWindow := range map[time.Duration]time.Duration{time.Hour: serviceIdleTimeout - time.Hour, 3 * time.Hour: 0, -time.Hour: 0} {
-		if err := os.Chtimes(path, time.Time{}, time.Now().Add(-age)); err != nil {
-			t.Fatal(err)
-		}
-		if window, _ := loadUpgradeWindow(path, false); window > maxWindow || window < maxWindow/2 {
-			t.Errorf("the window at the age %v is %v, expected about %v", age, window, maxWindow)
 		}
 	}
 }

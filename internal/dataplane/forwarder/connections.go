@@ -16,12 +16,7 @@ import (
 // Only its SYN shows which host opened a TCP connection, and the connection can outlast its flow and the gateway's process.
 // So the initiators of open connections are kept apart from the flows, and in Options.ConnectionFile.
 
-const (
-	maxConnectionCount = DefaultMaxFlows
-
-	// minEphemeralPort is the lowest port that Linux, Windows or macOS gives a client by default.
-	minEphemeralPort = 32768
-)
+const maxConnectionCount = DefaultMaxFlows
 
 // connectionSet maps open TCP connections to their initiators. It is safe for concurrent use.
 type connectionSet struct {
@@ -155,48 +150,18 @@ func (f *Forwarder) reportHandshake(e *entry) {
 	}
 }
 
-// hasClientPorts reports whether tuple goes from an ephemeral port to a lower range. That stands in for the initiator only
-// of a connection that a gateway of wire version 2 has carried: it keeps no record, so an upgrade would otherwise cut them all.
-func hasClientPorts(tuple policy.FiveTuple) bool {
-	return tuple.Source.Port() >= minEphemeralPort && tuple.Destination.Port() < minEphemeralPort
-}
-
 // recoverConnection asks for the initiator of a flow that returns after a restart and is not in the file, before the remote gateway
-// can lose it too. One of wire version 2 does not answer, so the owner of its flow counts as the initiator if hasClientPorts.
+// can lose it too.
 func (f *Forwarder) recoverConnection(event *flow.Event) {
 	isResync := f.control.openTime == 0 || event.Time.Sub(f.control.openTime) < idleTimeout
 	if event.Kind != flow.EventBound && event.Kind != flow.EventRestored ||
 		policy.Protocol(event.Tuple.Protocol) != policy.ProtocolTCP || f.connections.findInitiator(event.Tuple) != 0 {
 		return
 	}
-	owner, path := f.getOwner(event.Info), event.Decision.Path
-	if f.options.Codec.IsLegacy(path.Site) {
-		if hasClientPorts(f.orientTuple(event.Tuple, owner)) {
-			f.connections.storeRecord(cutOffRecord{Key: event.Tuple, Initiator: owner})
-		}
-	} else if isResync {
+	if isResync {
 		f.connections.queryCount.Add(1)
 		query := encodeOriginProbe(originProbe{kind: kindOriginQuery, key: event.Tuple})
-		f.control.queries.sendPayload(datapath.Route{Path: path, IsProbe: true}, 0, query)
-	}
-}
-
-// needsLastingBinding reports whether the owned flow with info is an open connection of a local host to a gateway of wire version 2.
-// That gateway knows the initiator only from the binding, so no silence ends the flow.
-func (f *Forwarder) needsLastingBinding(info flow.Info) bool {
-	return !info.Inbound && policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP &&
-		f.options.Codec.IsLegacy(info.Decision.Path.Site) && f.connections.findInitiator(info.Tuple) == f.options.Site
-}
-
-// trackRestoredConnection creates the entry whose visits renew such a flow after a restart.
-func (f *Forwarder) trackRestoredConnection(event *flow.Event) {
-	if event.Kind != flow.EventRestored || !f.isLANOpen.Load() || !f.needsLastingBinding(event.Info) {
-		return
-	}
-	first := firstPacket{initiator: f.options.Site, isOriginKnown: true, isMidstream: true}
-	e, isNew, _ := f.cache.addEntry(event.Tuple, event.Tuple.FiveTuple().Source.Addr(), first, forwardingPaths{}, nil)
-	if isNew && f.newEntries.pushHostItem(e, e.owner, false) {
-		f.options.Wake()
+		f.control.queries.sendPayload(datapath.Route{Path: event.Decision.Path, IsProbe: true}, 0, query)
 	}
 }
 
@@ -209,11 +174,4 @@ func (f *Forwarder) applyRecoveryAnswer(table *flow.Table, answer originAnswer) 
 	if info := current.Info(); info.Decision.Path.Site == answer.sender && info.Inbound == (answer.origin == originRemote) {
 		f.connections.storeRecord(cutOffRecord{Key: answer.key, Initiator: f.getOwner(info)})
 	}
-}
-
-// seemsOpenedBySender applies to a connection that neither gateway knows. Just after an upgrade, the allowed host may resume it if hasClientPorts.
-func (f *Forwarder) seemsOpenedBySender(now mesh.Time, e *entry) bool {
-	tuple := f.orientTuple(e.key, e.initiator)
-	return now.Sub(f.control.openTime) < f.control.upgradeWindow && hasClientPorts(tuple) &&
-		f.config.Load().FindDenial(e.initiator, policy.DefaultID, tuple) == nil
 }

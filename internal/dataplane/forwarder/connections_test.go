@@ -9,7 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -157,12 +156,9 @@ func TestOtherGatewayAdmitsTheRepliesOfADeniedHost(t *testing.T) {
 }
 
 func TestRestartedGatewayRecoversTheInitiatorOfAnIdleConnection(t *testing.T) {
-	for source, isLegacy := range map[string]bool{"10.0.3.2:1000": false, "10.0.3.2:40000": true} {
+	for _, source := range []string{"10.0.3.2:1000", "10.0.3.2:40000"} {
 		m, tuple := newTestMesh(t), ippackettest.NewTuple(policy.ProtocolTCP, source, "10.0.4.2:80")
 		m.client.openConnection(m.server, tuple)
-		if isLegacy {
-			m.server.useSecondWireVersion(m.client)
-		}
 		info := m.server.table.FindByTuple(tuple.Reverse()).Info()
 		m.server.connections.deleteKey(info.Tuple)
 		m.server.control.openTime = m.now
@@ -196,22 +192,6 @@ func (m *testMesh) forgetConnection() {
 	m.advanceTime(2 * idleTimeout)
 }
 
-// upgradeBothEnds leaves them as the first start after the second release does.
-func (m *testMesh) upgradeBothEnds() {
-	m.forgetConnection()
-	m.client.control.upgradeWindow, m.server.control.upgradeWindow = serviceIdleTimeout, serviceIdleTimeout
-}
-
-func TestClientWithAnEphemeralPortResumesAfterAJointUpgrade(t *testing.T) {
-	m := newTestMesh(t)
-	m.denyClient(m.client, m.server)
-	m.server.openConnection(m.client, highPortTuple.Reverse())
-	m.upgradeBothEnds()
-	m.server.expectDenial(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK)) // The receiving end asks too.
-	m.waitUntil("the answer", func() bool { e := m.client.cache.findEntry(highPortTuple); return e != nil && !e.isDenied })
-	m.server.transferPackets(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
-}
-
 // checkResumptionByServer returns an error if the server of a connection from a low port can resume it under a denial, after loseRecords.
 func checkResumptionByServer(t *testing.T, loseRecords func(*testMesh)) error {
 	m := newTestMesh(t)
@@ -234,11 +214,6 @@ func TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash(t *testing.T) {
 	}
 }
 
-// Both gateways have the same state and see the same packets as in TestClientWithAnEphemeralPortResumesAfterAJointUpgrade.
-func TestServerWithAnEphemeralPortResumesNothingAfterAJointUpgrade(t *testing.T) {
-	knownbug.ExpectFailure(t, 6, checkResumptionByServer(t, (*testMesh).upgradeBothEnds))
-}
-
 func TestLaggingEndCutsOffAFlowThatItsOwnerClosedFirst(t *testing.T) {
 	m, tuple := newTestMesh(t), serverTuple
 	tuple.Protocol = policy.ProtocolUDP
@@ -254,42 +229,6 @@ func TestLaggingEndCutsOffAFlowThatItsOwnerClosedFirst(t *testing.T) {
 	}
 }
 
-// useSecondWireVersion makes s take remote for a gateway of the second release.
-func (s *testSite) useSecondWireVersion(remote *testSite) {
-	local, peer := datapathtest.NewSession(1)
-	local.WireVersion, peer.WireVersion = 2, 2
-	s.options.Codec.SetPeerState(remote.options.Site, datapathtest.NewPeerState(remote.endpoints, local))
-	remote.options.Codec.SetPeerState(s.options.Site, datapathtest.NewPeerState(s.endpoints, peer))
-}
-
-func TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease(t *testing.T) {
-	m := newTestMesh(t)
-	m.client.useSecondWireVersion(m.server)
-	m.client.openConnection(m.server, serverTuple)
-	m.advanceTime(3 * idleTimeout)
-	if m.server.table.FindByTuple(serverTuple.Reverse()) == nil {
-		t.Error("the binding has expired, which is that gateway's only record of the initiator")
-	}
-}
-
-func TestEvictedConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease(t *testing.T) {
-	const connectionCount = testMaxFlows/2 + 1 // over three quarters of one host's share
-	m := newTestMesh(t)
-	m.client.useSecondWireVersion(m.server)
-	for index := range uint16(connectionCount) {
-		if count := m.server.table.InboundCount(); count != int(index) {
-			t.Fatalf("%d bindings while the table has room, expected %d", count, index)
-		}
-		m.client.openConnection(m.server, replacePort(serverTuple, 2000+index))
-	}
-	m.advanceTime(pressureIdleTimeout + 2*sweepInterval)
-	var violation error
-	if count := m.server.table.InboundCount(); count != connectionCount {
-		violation = fmt.Errorf("%d bindings, which are that gateway's only record of the initiators, expected %d", count, connectionCount)
-	}
-	knownbug.ExpectFailure(t, 273, violation)
-}
-
 func TestConnectionOutlastsAnySilence(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.client, m.server)
@@ -299,76 +238,16 @@ func TestConnectionOutlastsAnySilence(t *testing.T) {
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
 }
 
-// The server's gateway stands for one of the second release, which binds the flow of a server that has the higher port.
-func TestBindingOfTheSecondReleaseResumesNoDeniedConnection(t *testing.T) {
+// The server's gateway lacks the denial, so it binds the flow of a server that has the higher port.
+func TestBindingOfALaggingGatewayResumesNoDeniedConnection(t *testing.T) {
 	for clientPort, serverPort := range map[int]int{700: 2049, 40001: 50051} {
 		m := newTestMesh(t)
-		m.client.useSecondWireVersion(m.server)
 		m.denyClient(m.client)
 		tuple := ippackettest.NewTuple(policy.ProtocolTCP, fmt.Sprint("10.0.4.2:", serverPort), fmt.Sprint("10.0.3.2:", clientPort))
 		m.server.expectDenial(m.client, newPacket(tuple, ippacket.FlagACK))
 		m.advanceTime(2 * sweepInterval)
 		m.server.expectDenial(m.client, newPacket(tuple, ippacket.FlagACK))
 	}
-}
-
-func TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondReleaseForHours(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
-		m := newTestMesh(t)
-		m.client.useSecondWireVersion(m.server)
-		m.client.openConnection(m.server, serverTuple)
-		if isRestored {
-			m.client.restartForwarder()
-			m.client.HandleFlowEvent(flow.Event{Info: m.client.table.FindByTuple(serverTuple).Info(), Kind: flow.EventRestored, Time: m.now})
-		}
-		for range 4 {
-			m.advanceTime(2 * sweepInterval)
-			m.now = m.now.Add(serviceIdleTimeout / 2)
-		}
-		m.advanceTime(idleTimeout)
-		if m.client.table.OwnedCount() == 0 {
-			t.Errorf("restored: %v: the flow has expired, and with it that gateway's record of the initiator", isRestored)
-		}
-		m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagFIN|ippacket.FlagACK))
-		m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagFIN|ippacket.FlagACK))
-		m.advanceTime(2 * idleTimeout)
-		if count := m.client.table.OwnedCount(); count != 0 {
-			t.Errorf("restored: %v: %d flows after the connection's end, expected 0", isRestored, count)
-		}
-	}
-}
-
-// The server's gateway stands for one of the second release. An allowed connection of the server's host has the same packets.
-func TestServerWithAnEphemeralPortResumesNothingThroughTheSecondRelease(t *testing.T) {
-	m := newTestMesh(t)
-	m.client.openConnection(m.server, highPortTuple)
-	m.forgetConnection()
-	m.client.useSecondWireVersion(m.server)
-	m.denyClient(m.client)
-	m.server.injectPackets(newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
-	m.waitUntil("the flow", func() bool {
-		return m.client.cache.findEntry(highPortTuple) != nil && m.client.table.InboundCount() == 1
-	})
-	m.advanceTime(2 * sweepInterval)
-	var violation error
-	if e := m.client.cache.findEntry(highPortTuple); e != nil && !e.isDenied {
-		violation = errors.New("the upgraded gateway admits a denied connection")
-	}
-	knownbug.ExpectFailure(t, 6, violation)
-}
-
-func TestUpgradedGatewayRecoversTheInitiatorOfAConnectionFromALowPort(t *testing.T) {
-	m := newTestMesh(t)
-	m.client.openConnection(m.server, serverTuple)
-	m.server.useSecondWireVersion(m.client)
-	info := m.server.table.FindByTuple(serverTuple.Reverse()).Info()
-	m.server.connections.deleteKey(info.Tuple)
-	m.server.HandleFlowEvent(flow.Event{Info: info, Kind: flow.EventBound, Time: m.now})
-	var violation error
-	if m.server.connections.findInitiator(info.Tuple) != 3 {
-		violation = errors.New("the initiator is unknown, so a one-way denial would cut the connection")
-	}
-	knownbug.ExpectFailure(t, 58, violation)
 }
 
 func TestConnectionThatItsDeniedServerResumesGetsABinding(t *testing.T) {

@@ -42,9 +42,8 @@ type controlState struct {
 	cutOffs      cutOffSet
 	savedCutOffs []cutOffRecord // until openTime
 
-	initiators    initiatorState
-	unbound       unboundInitiators
-	upgradeWindow time.Duration // from openTime; see seemsOpenedBySender
+	initiators initiatorState
+	unbound    unboundInitiators
 
 	addedPrefixes    []addedPrefix
 	newOriginChecks  []*entry
@@ -98,7 +97,6 @@ func (f *Forwarder) initializeControl() {
 // HandleFlowEvent notes a change of the flow table for the next Advance. It must be called on the core's goroutine.
 func (f *Forwarder) HandleFlowEvent(event flow.Event) {
 	f.recoverConnection(&event)
-	f.trackRestoredConnection(&event)
 	if e := f.findEventEntry(&event); e != nil && e.control.isTracked {
 		e.control.wasClosedRemotely = event.Kind == flow.EventUnbound ||
 			event.Kind == flow.EventClosed && (event.Cause == flow.CauseDenied || event.Cause == flow.CauseSuperseded)
@@ -402,11 +400,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	info := current.Info()
 	f.copyPriority(e, info.Policy)
 	f.control.cutOffs.setReversed(e, e.lacksOpening() && !info.Tuple.IsZero() && info.Inbound == (e.initiator == f.options.Site))
-	timeout := f.selectIdleTimeout(active, info, latest)
-	isLasting := f.needsLastingBinding(info)
-	if isLasting {
-		timeout = serviceIdleTimeout
-	}
+	timeout := selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {
 		requiredPressure = pressureSevere
@@ -436,7 +430,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	default:
 		byteCount := max(latest.sentBytes-previous.sentBytes, latest.receivedBytes-previous.receivedBytes)
 		_ = table.SetRate(now, info.ID, min(units.Rate(8*float64(byteCount)/now.Sub(e.control.visitTime).Seconds()), flow.MaxRate))
-		if byteCount > 0 || isLasting {
+		if byteCount > 0 {
 			_ = table.Renew(now, info.ID, newLease(timeout))
 		}
 	}
@@ -475,10 +469,10 @@ func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry
 	}
 }
 
-func (f *Forwarder) selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
+func selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
 	tuple := info.Tuple.FiveTuple()
 	if tuple.Protocol == policy.ProtocolTCP && latest.isEstablished() &&
-		(info.Service != 0 || isSharedAddress(active, tuple) || f.options.Codec.IsLegacy(info.Decision.Path.Site) || isReverseDenied(active, tuple)) {
+		(info.Service != 0 || isSharedAddress(active, tuple) || isReverseDenied(active, tuple)) {
 		return serviceIdleTimeout
 	}
 	return idleTimeout

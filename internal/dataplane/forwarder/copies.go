@@ -47,7 +47,7 @@ func (t *transmitter) sendDuplicated(e *entry, state *forwardingState, packet []
 	label := state.label.newPacketLabel(state.path, packet)
 	// A peer that restarts while one of the two is queued has forgotten that it delivered the other.
 	label.Route.PeerBootNonce = peerBootNonce
-	header := duplicateHeader{sequence: sequence, isAnnouncing: f.takeAnnouncement(e, state.path.Site), otherPath: state.copyPath}
+	header := duplicateHeader{sequence: sequence, isAnnouncing: e.takeAnnouncement(), otherPath: state.copyPath}
 	t.duplicated = appendDuplicated(t.duplicated[:0], header, packet)
 	t.schedulePayload(&label, t.duplicated)
 
@@ -58,10 +58,10 @@ func (t *transmitter) sendDuplicated(e *entry, state *forwardingState, packet []
 	t.schedulePayload(&label, t.duplicated)
 }
 
-// takeAnnouncement reports whether the next duplicated packet of e, to site, must name both paths.
-func (f *Forwarder) takeAnnouncement(e *entry, site mesh.SiteID) bool {
+// takeAnnouncement reports whether the next duplicated packet of e must name both paths.
+func (e *entry) takeAnnouncement() bool {
 	return e.announcedCount.Load() < maxAnnouncedCount && e.announcedCount.Add(1) <= maxAnnouncedCount &&
-		e.owner.address == e.key.FiveTuple().Source.Addr() && f.options.Codec.IsExtended(site)
+		e.owner.address == e.key.FiveTuple().Source.Addr()
 }
 
 // inferPaths returns the paths for the replies to a packet that arrived on path. header is nil if it was sent once.

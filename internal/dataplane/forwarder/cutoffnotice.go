@@ -48,7 +48,7 @@ func (f *Forwarder) announceCutOff(now mesh.Time, e *entry) {
 		if site == f.options.Site || site == 0 {
 			continue
 		}
-		if path, ok := f.options.SelectPath(now, site); ok && f.options.Codec.IsExtended(site) {
+		if path, ok := f.options.SelectPath(now, site); ok {
 			notice := encodeCutOffNotice(cutOffRecord{Key: e.key, Initiator: e.initiator})
 			f.control.queries.sendPayload(datapath.Route{Path: path, IsProbe: true}, 0, notice)
 		}

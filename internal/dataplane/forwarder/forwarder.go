@@ -59,8 +59,6 @@ type Options struct {
 	InitiatorFile string
 	// InitiatorCopyFile is a copy of it on a tmpfs, for a restart beside a full or stalled disk. It may be empty.
 	InitiatorCopyFile string
-	// IsUpgrade is set if the last gateway with the same data ran a release that records no connections.
-	IsUpgrade bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
 	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
 	// FindUnhealthyTime returns since when a remote site is unhealthy for service, unlike another, or 0. Advance calls it, unless it is nil.

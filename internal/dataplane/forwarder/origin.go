@@ -51,7 +51,6 @@ type originCheck struct {
 	arrivalPath         mesh.Path // of a denied first packet; a flow for the query would replace the policy that the answer must name
 	isForTakeover       bool      // see visitUnboundEntry
 	policy              policy.ID // of the answer to such a query
-	isUnanswerable      bool      // the remote site has wire version 2
 	hasOpenedFlow       bool      // for the queries' path
 }
 
@@ -198,7 +197,7 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 	f.control.queries.flush()
 }
 
-// sendOriginQuery does nothing while e has no path. It returns false if the remote site cannot answer.
+// sendOriginQuery does nothing while e has no path. It returns false if e can get none.
 func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) bool {
 	path := cmp.Or(e.path, e.control.origin.arrivalPath)
 	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || f.mayHaveOtherGateway(e)) {
@@ -219,10 +218,6 @@ func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) 
 	if path.Site == 0 || !f.control.queries.selectRoute(route) {
 		return true
 	}
-	if !f.options.Codec.IsExtended(path.Site) {
-		e.control.origin.isUnanswerable = true
-		return false
-	}
 	e.mutex.Lock()
 	e.queriedSite = path.Site
 	e.mutex.Unlock()
@@ -233,7 +228,6 @@ func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) 
 func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originAnswer) {
 	e := answer.entry
 	e.control.origin.state = originQueried
-	isUnknown := answer.origin == originUnknown && (answer.sender != 0 || e.control.origin.isUnanswerable)
 	switch {
 	case answer.origin == originRemote:
 		e.confirmInitiator(answer.sender)
@@ -241,8 +235,6 @@ func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originA
 	case answer.origin == originLocal && (e.initiator == f.options.Site || f.mayHaveOpenedElsewhere(e)):
 		e.control.origin.isForTakeover = e.control.origin.isForTakeover || e.initiator != f.options.Site
 		e.confirmInitiator(f.options.Site)
-	case isUnknown && e.isDenied && e.isOriginInDoubt() && f.seemsOpenedBySender(now, e):
-		e.confirmInitiator(e.initiator)
 	}
 	f.updateDenial(e, nil)
 	if e.isDenied || e.control.abandonedSite == 0 && (e.initiator == f.options.Site || answer.policy != policy.DefaultID) {

@@ -21,9 +21,6 @@ import (
 //	rate probe:  kind, send time (8)
 //	rate answer: kind, that send time (8), its arrival time (8), expected and received data packets of the path (4 each)
 //	original, copy: kind, sequence number (4), IP packet; as a whole, it may be the packet of fragments
-//
-// These are sent only from datapath.ExtendedVersion on:
-//
 //	mark query:  kind, set of DSCPs (8)
 //	mark answer: kind, those of them that arrive (8), the others (8), 1 if the ECN field is invalid (1)
 //	announcing original, announcing copy: kind, sequence number (4), the other one's relay (4) and uplinks (4), IP packet

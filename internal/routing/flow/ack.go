@@ -76,7 +76,7 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 	flow.flags |= flagPeerHasTuple | flagPeerHasPath
 	t.deleteUnboundRecord(now, flow)
 	offer := flow.group.Offer
-	if offer != nil && !offer.isLegacy {
+	if offer != nil {
 		flow.flags |= flagPeerHasOffer
 	}
 	if flow.dwellEnd == mesh.Never && (offer == nil || !offer.isSiteChange) {

@@ -13,25 +13,18 @@ import (
 const addDenial = "create policy blocked action=deny match.dst_ports=[23]"
 
 func TestOwnerLearnsOfADenialThatItSkipped(t *testing.T) {
-	for _, testCase := range []struct {
-		isLegacy       bool
-		outageDuration time.Duration
-	}{{false, time.Second}, {true, time.Second}, {false, resyncTimeout + time.Minute}} {
+	for _, outageDuration := range []time.Duration{time.Second, resyncTimeout + time.Minute} {
 		network, remote, _, owner := newTestNetwork(t, 1)
-		network.isLegacy = testCase.isLegacy
-		id := owner.openFlow(owner.newTupleRequest(remote, 23)).ID
+		owner.openFlow(owner.newTupleRequest(remote, 23))
 		owner.openFlow(owner.newTupleRequest(remote, 24))
 		network.runFor(time.Second)
 		network.partition()
 		remote.SetConfig(network.now, configtest.ApplyText(t, network.config, addDenial))
-		network.runFor(testCase.outageDuration)
+		network.runFor(outageDuration)
 		reverted := configtest.ApplyText(t, remote.config, "delete policy blocked")
 		remote.SetConfig(network.now, reverted)
 		owner.SetConfig(network.now, reverted)
 		network.heal()
-		if testCase.isLegacy { // It cannot parse wire.FlowDeny, so only the acknowledgement of an update tells it.
-			expectNoError(t, owner.SetRate(network.now, id, 2*testRate))
-		}
 		network.runFor(3 * time.Second)
 		expectEqual(t, "close cause", owner.getOnlyEvent(EventClosed).Cause, CauseDenied)
 		expectEqual(t, "number of remembered denials", len(remote.peerBySite[owner.id].deniedByID), 0)

@@ -39,8 +39,7 @@ func (s *testSite) reconnect() {
 
 func TestCrashDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
 	for name, restart := range map[string]func(owner *testSite){
-		"crash":       func(owner *testSite) { owner.restart(true) },
-		"legacy peer": func(owner *testSite) { owner.restart(true) },
+		"crash": func(owner *testSite) { owner.restart(true) },
 		"reboot": func(owner *testSite) {
 			expectNoError(t, owner.storage.WriteMarker(journalMarkerName, nil))
 			owner.restart(true)
@@ -53,7 +52,6 @@ func TestCrashDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, owner, remote, _ := newTestNetwork(t, 1)
-			network.isLegacy = name == "legacy peer"
 			id := owner.openSettledFlow(remote)
 			defaultPath := owner.startDefaultMove(id, remote)
 			network.runFor(time.Second)
@@ -158,47 +156,6 @@ func TestPreviousSiteKeepsBindingUntilSiteChangeTakesEffect(t *testing.T) {
 			network.checkSymmetry()
 		})
 	}
-}
-
-func TestLegacyPeerSeesOnlyCommittedMoves(t *testing.T) {
-	for expectedCount, isEdited := range []bool{true, false} {
-		network, owner, remote, _ := newTestNetwork(t, 1)
-		network.isLegacy = true
-		owner.moveID(owner.openSettledFlow(remote), newPath(remote.id, 1), mesh.ReasonSLABreach)
-		if isEdited { // The guard then refuses the decision of the previous version.
-			owner.SetConfig(network.now, configtest.ApplyText(t, owner.config, "set policy voice priority=0"))
-		}
-		network.runFor(2 * offerLifetime)
-		expectEqual(t, "moves at the owner", len(owner.listEvents(EventMoved)), expectedCount)
-		expectEqual(t, "moves at the remote site", len(remote.listEvents(EventRebound)), expectedCount)
-		network.checkSymmetry()
-	}
-}
-
-func TestLostAcknowledgementsDoNotMoveLegacyPeerTwice(t *testing.T) {
-	network, owner, remote, _ := newTestNetwork(t, 1)
-	network.isLegacy = true
-	id := owner.openSettledFlow(remote)
-	network.dropMessages(testMessage.isAck)
-	owner.hasNoLivePath = true
-	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
-	network.runFor(2 * offerLifetime)
-	expectEqual(t, "moves at the remote site", len(remote.listEvents(EventRebound)), 1)
-	network.checkSymmetry()
-}
-
-func TestCrashKeepsMoveWhoseBindingLegacyPeerMissed(t *testing.T) {
-	network, owner, remote, _ := newTestNetwork(t, 1)
-	network.isLegacy = true
-	id, target := owner.openSettledFlow(remote), newPath(remote.id, 1)
-	network.partition()
-	owner.moveID(id, target, mesh.ReasonSLABreach)
-	network.runFor(time.Second)
-	expectEqual(t, "path before the crash", owner.getOnlyEvent(EventMoved).Decision.Path, target)
-	owner.restart(true)
-	network.heal()
-	network.runFor(mesh.MinDwellTime - time.Second)
-	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, target)
 }
 
 func TestRevertedMoveKeepsVersionThatOwnerReported(t *testing.T) {

@@ -95,7 +95,7 @@ func (t *Table) enqueueDenial(now mesh.Time, peer *peer, flow *Flow) {
 
 // repeatDenials queues the unacknowledged denials again, because a resync or the lack of a session discards them.
 func (t *Table) repeatDenials(now mesh.Time, peer *peer) {
-	if len(peer.deniedByID) == 0 || t.isLegacyPeer(peer.site) {
+	if len(peer.deniedByID) == 0 || t.sender.GetWireVersion(peer.site) == 0 {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(peer.deniedByID)) {

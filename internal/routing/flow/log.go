@@ -246,7 +246,7 @@ func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision
 	return true
 }
 
-// logForeignTuple records the tuple of flow if site does not own its address. A site of wire version 2 stores no proof.
+// logForeignTuple records the tuple of flow if site does not own its address. The proof that the site stores is void after a change of key.
 func (t *Table) logForeignTuple(now mesh.Time, flow *Flow, site mesh.SiteID) {
 	if t.log.isWritable() && flow.tuple != nil && t.isForeignAddress(site, flow.tuple.key.FiveTuple().Destination.Addr()) {
 		t.log.putEntry(now, logForeignTuple, flow.id, flow.tuple.key.appendBytes(nil))

@@ -238,14 +238,14 @@ func TestReplacedFlowDoesNotReturnAfterASecondRestart(t *testing.T) {
 	})
 }
 
-func checkForeignTupleAtLegacySite(t *testing.T, restartOwner func(*testSite)) error {
+func checkForeignTupleWithoutProof(t *testing.T, restartOwner func(*testSite)) error {
 	network, site, owner := newLoggingNetwork(t)
-	network.isLegacy = true
 	request := owner.newTupleRequest(network.getSite(2), 1)
 	request.Destination.Site = site.id
 	expected := owner.placeFlow(request)
 	for range 2 {
 		network.runFor(time.Second)
+		clear(site.peerBySite[owner.id].tupleProofs) // A change of the owner's key voids them.
 		restartOwner(owner)
 	}
 	network.runFor(time.Second)
@@ -255,11 +255,11 @@ func checkForeignTupleAtLegacySite(t *testing.T, restartOwner func(*testSite)) e
 	return nil
 }
 
-func TestLegacySiteReturnsATupleWithAnotherDestination(t *testing.T) {
+func TestTupleWithAnotherDestinationReturnsWithoutItsProof(t *testing.T) {
 	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
-		expectNoError(t, checkForeignTupleAtLegacySite(t, restartOwner))
+		expectNoError(t, checkForeignTupleWithoutProof(t, restartOwner))
 	})
-	knownbug.ExpectFailure(t, 85, checkForeignTupleAtLegacySite(t, (*testSite).restartWithEmptyDisk))
+	knownbug.ExpectFailure(t, 85, checkForeignTupleWithoutProof(t, (*testSite).restartWithEmptyDisk))
 }
 
 func TestFailingDiskDelaysOnlyTheFirstPlacement(t *testing.T) {
@@ -409,9 +409,8 @@ func TestFlowFollowsARecreatedServiceWithoutTheFirstLog(t *testing.T) {
 }
 
 // checkServiceAfterLostDisk deletes a service at one gateway, and creates it again after the owner has lost its disk.
-func checkServiceAfterLostDisk(t *testing.T, isLegacy bool, selectGateway func(site, owner *testSite) *testSite) error {
+func checkServiceAfterLostDisk(t *testing.T, selectGateway func(site, owner *testSite) *testSite) error {
 	network, site, owner := newLoggingNetwork(t)
-	network.isLegacy = isLegacy
 	request := owner.newServiceRequest(1)
 	overridingID := owner.placeFlow(request).ID
 	request.Tuple.Destination = netip.MustParseAddrPort("172.16.0.2:443")
@@ -419,7 +418,9 @@ func checkServiceAfterLostDisk(t *testing.T, isLegacy bool, selectGateway func(s
 	request.Tuple = policy.FiveTuple{}
 	withoutTupleID := owner.placeFlow(request).ID
 	network.config = configtest.ApplyText(t, network.config, "delete service service-1")
-	selectGateway(site, owner).SetConfig(network.now, network.config)
+	if gateway := selectGateway(site, owner); gateway != nil {
+		gateway.SetConfig(network.now, network.config)
+	}
 	network.runFor(time.Second)
 	owner.restartWithEmptyDisk()
 	network.runFor(RestoreWindow)
@@ -439,11 +440,11 @@ func checkServiceAfterLostDisk(t *testing.T, isLegacy bool, selectGateway func(s
 
 func TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost(t *testing.T) {
 	selectOwner, selectSite := func(_, owner *testSite) *testSite { return owner }, func(site, _ *testSite) *testSite { return site }
-	if err := errors.Join(checkServiceAfterLostDisk(t, false, selectOwner), checkServiceAfterLostDisk(t, true, selectOwner),
-		checkServiceAfterLostDisk(t, false, selectSite)); err != nil {
+	if err := errors.Join(checkServiceAfterLostDisk(t, selectOwner), checkServiceAfterLostDisk(t, selectSite)); err != nil {
 		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, 410, checkServiceAfterLostDisk(t, true, selectSite))
+	// A nil gateway stands for a deletion that neither end has seen.
+	knownbug.ExpectFailure(t, 410, checkServiceAfterLostDisk(t, func(_, _ *testSite) *testSite { return nil }))
 }
 
 func TestClosedTupleIsNotRecordedUnlessAnEarlierFlowMayReturn(t *testing.T) {

@@ -36,7 +36,6 @@ type testNetwork struct {
 	random   *rand.Rand
 	sites    []*testSite
 	messages []testMessage
-	isLegacy bool // every session has the wire version before offers
 	// getDelays returns the delay of each copy of message that is delivered. If nil, one copy takes oneWayDelay.
 	getDelays              func(message testMessage) []time.Duration
 	packetCount, byteCount int
@@ -167,10 +166,7 @@ func (s *testSite) RequestRoundTrip(_ mesh.Time, path mesh.Path) {
 }
 
 func (s *testSite) GetWireVersion(mesh.SiteID) uint8 {
-	if s.network.isLegacy {
-		return wire.OfferVersion - 1
-	}
-	return wire.OfferVersion
+	return wire.MaxVersion
 }
 
 func (s *testSite) AddGroup(_ mesh.Time, group *Group) {

@@ -1,12 +1,10 @@
 package flow
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // A move is an offer until commitMove makes it take effect. The flow keeps its paths meanwhile, and the remote site only stores the
@@ -51,7 +49,6 @@ type Offer struct {
 	isReplacement  bool // the flows have already waited for another offer
 	isSlow         bool // no acknowledgement can return within maxFailoverWait
 	isSiteChange   bool // it travels as a binding of its paths, because that site has no binding to attach it to
-	isLegacy       bool // the remote site cannot store it, so the journal does
 }
 
 // bindingHoldTime is how long after its last decision an offer of another site cannot be replaced. It is the silence that P5 calls a failure.
@@ -60,10 +57,6 @@ const bindingHoldTime = 1100 * time.Millisecond
 // isHeld reports whether the peer may be using the paths of o, which may be nil, so that no other offer may replace it.
 func (o *Offer) isHeld(now mesh.Time) bool {
 	return o != nil && o.isSiteChange && now.Sub(o.Time) < bindingHoldTime
-}
-
-func (t *Table) isLegacyPeer(site mesh.SiteID) bool {
-	return t.sender.GetWireVersion(site) < wire.OfferVersion
 }
 
 // getOffer returns nil unless f is a placed flow with an offer.
@@ -96,7 +89,6 @@ func (t *Table) getOfferingGroup(now mesh.Time, source *Group, move *move) *Grou
 	group := t.getGroup(now, key)
 	if group.Offer == nil {
 		group.Offer = &Offer{IsTentative: true, startTime: now, isSiteChange: site != source.Path.Site}
-		group.Offer.isLegacy = !group.Offer.isSiteChange && t.isLegacyPeer(site)
 		group.Offer.isReplacement = source.Offer != nil
 	}
 	if group.Offer.isUrgent = move.kind == OfferUrgent; group.Offer.isUrgent {
@@ -127,7 +119,6 @@ func (t *Table) setOffer(now mesh.Time, flow *Flow, target *Group) {
 	switch offer := target.Offer; {
 	case previous != nil && previous.isSiteChange, offer != nil && offer.isSiteChange:
 		t.enqueueDecision(now, peer, flow, mesh.Urgent)
-	case cmp.Or(offer, previous).isLegacy:
 	case offer != nil:
 		t.enqueueRecord(now, peer, flow, mesh.Urgent)
 	case previous.IsTentative:
@@ -215,7 +206,7 @@ func (t *Table) describeOffer(now mesh.Time, group *Group) (m transition, ok boo
 // mayUseJournal reports whether the flows cannot wait for the remote site to store o.
 func (o *Offer) mayUseJournal(now mesh.Time) bool {
 	hasWaited := o.isReplacement || o.isSlow || now.Sub(o.startTime) >= maxFailoverWait
-	return o.Reason == mesh.ReasonDefaultPath || o.isLegacy || o.isUrgent && !o.isSiteChange && hasWaited
+	return o.Reason == mesh.ReasonDefaultPath || o.isUrgent && !o.isSiteChange && hasWaited
 }
 
 // commitStoredFlows commits the flows of group for which the remote site has stored the offer, up to the budget of this wake-up.
@@ -271,9 +262,6 @@ func (t *Table) commitAcknowledgedFlows(now mesh.Time, path mesh.Path, message *
 		}
 		if !isReady || !t.commitMove(now, flow, &m) {
 			offer.hasStoredFlows = true
-		}
-		if offer.isLegacy {
-			offer.expiryTime = now.Add(offerLifetime)
 		}
 	}
 }

@@ -8,19 +8,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-func TestFailoverToLegacyPeerIsRepeatedWithinItsRoundTrip(t *testing.T) {
-	const roundTrip = 600 * time.Millisecond
-	network, owner, remote, _ := newTestNetwork(t, 1)
-	id := owner.openSettledFlow(remote)
-	owner.measuredRoundTrip, network.isLegacy = roundTrip, true
-	network.partition()
-	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonPathFailed)
-	network.runFor(oneWayDelay)
-	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{roundTrip / 2} }
-	network.runFor(maxFailoverWait + tickInterval + roundTrip)
-	expectEqual(t, "move events", len(owner.listEvents(EventMoved)), 1)
-}
-
 func TestMoveIsRepeatedOnThePathThatItLeaves(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	id := owner.openSettledFlow(remote)
@@ -159,16 +146,11 @@ func TestCrashWithinDwellTimeRestoresOfferedPathOnlyAfterCommit(t *testing.T) {
 }
 
 func TestTentativeOfferChangesNoBinding(t *testing.T) {
-	for _, isLegacy := range []bool{false, true} {
-		network, current, other, owner := newTestNetwork(t, 1)
-		flow, site := owner.Find(owner.openSettledFlow(current)), other.id
-		if network.isLegacy = isLegacy; isLegacy {
-			site = current.id
-		}
-		owner.OfferMove(network.now, flow.Group(), mesh.Decision{Path: newPath(site, 1), Reason: mesh.ReasonPathFailed}, OfferTentative)
-		network.runFor(time.Second)
-		expectEqual(t, "events at the remote sites", len(current.events)+len(other.events), 1)
-	}
+	network, current, other, owner := newTestNetwork(t, 1)
+	flow, site := owner.Find(owner.openSettledFlow(current)), other.id
+	owner.OfferMove(network.now, flow.Group(), mesh.Decision{Path: newPath(site, 1), Reason: mesh.ReasonPathFailed}, OfferTentative)
+	network.runFor(time.Second)
+	expectEqual(t, "events at the remote sites", len(current.events)+len(other.events), 1)
 }
 
 func TestOfferOfAnotherSiteIsNotReplacedAtOnce(t *testing.T) {

@@ -18,7 +18,6 @@ func FuzzRandomSchedule(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		network, _, _, _ := newTestNetwork(t, seed)
-		network.isLegacy = seed%3 == 2
 		for range 300 {
 			site := network.sites[network.random.IntN(len(network.sites))]
 			if network.random.IntN(8) == 0 {

@@ -40,9 +40,8 @@ func TestFullTableIsRestoredWhole(t *testing.T) {
 
 func TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart(t *testing.T) {
 	for _, destination := range []mesh.Destination{{Site: 1}, {Service: testService}} {
-		for _, testCase := range []struct{ opensBeforeRestore, isLegacy bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		for _, opensBeforeRestore := range []bool{false, true} {
 			network, _, addressOwner, owner := newTestNetwork(t, 1)
-			network.isLegacy = testCase.isLegacy
 			request := owner.newTupleRequest(addressOwner, 1)
 			request.Destination = destination
 			request.Classify = func(*config.Config) (mesh.Destination, *policy.Policy) { return destination, request.Policy }
@@ -50,11 +49,11 @@ func TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart(t *testing.T) {
 			network.runFor(time.Second)
 			owner.restart(true)
 			owner.placementUplink = 1
-			if testCase.opensBeforeRestore {
+			if opensBeforeRestore {
 				owner.openFlow(request)
 			}
 			network.runFor(10 * time.Second)
-			expectEqual(t, "a flow has the tuple", owner.FindByTuple(request.Tuple) != nil, testCase.opensBeforeRestore || !testCase.isLegacy)
+			expectEqual(t, "a flow has the tuple", owner.FindByTuple(request.Tuple) != nil, true)
 			reopened := owner.openFlow(request)
 			expectEqual(t, "flow count", owner.OwnedCount(), 1)
 			expectEqual(t, "ID", reopened.ID, previous.ID)
@@ -121,12 +120,10 @@ func TestRestoredTupleCapturesNoFlowToItsAddressOwner(t *testing.T) {
 	}
 }
 
-func TestReopenedTupleOfALegacyBindingGetsAProof(t *testing.T) {
+func TestReopenedTupleOfABindingWithoutAProofGetsOne(t *testing.T) {
 	network, remote, addressOwner, owner := newTestNetwork(t, 1)
-	network.isLegacy = true
 	expected := owner.openOverridingFlow(remote, addressOwner).Tuple
-	expectEqual(t, "proofs sent in wire version 2", len(remote.peerBySite[owner.id].tupleProofs), 0)
-	network.isLegacy = false
+	clear(remote.peerBySite[owner.id].tupleProofs)
 	owner.restart(true)
 	network.runFor(symmetryTimeout)
 	owner.openOverridingFlow(remote, addressOwner)

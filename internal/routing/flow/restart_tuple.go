@@ -12,7 +12,7 @@ import (
 
 // A client may send a tuple to a site that does not own its address. When that site returns the flow after a restart, its word
 // is no proof: it could capture another site's traffic. So the binding carries a proof, a MAC by the owner's key.
-// A tuple that returns without a valid one, as from wire version 2, is unverified until a client opens it with that destination.
+// A tuple that returns without a valid one, as after a change of key, is unverified until a client opens it with that destination.
 
 func computeMAC(key, message []byte) []byte {
 	mac := hmac.New(sha256.New, key)
@@ -32,9 +32,6 @@ func (t *Table) getTupleProof(peer *peer, flow *Flow) (proof uint64) {
 		proof = peer.tupleProofs[flow.id]
 	} else if key := flow.tuple.key; !flow.tuple.isUnverified && t.isForeignAddress(peer.site, key.FiveTuple().Destination.Addr()) {
 		proof = t.computeTupleProof(peer.site, flow.id, key)
-	}
-	if proof != 0 && t.isLegacyPeer(peer.site) {
-		return 0
 	}
 	return proof
 }

@@ -186,7 +186,7 @@ func (f *Flow) hasDeadline() bool {
 func (t *Table) needsTransmission(peer *peer, flow *Flow) bool {
 	switch {
 	case flow.state == stateUnbound:
-		return peer.deniedByID[flow.id] == flow && !t.isLegacyPeer(peer.site)
+		return peer.deniedByID[flow.id] == flow
 	case flow.state == stateInbound:
 		return flow.hasFlag(flagRestoring)
 	case flow.getRecordSite() != peer.site || flow.sequence == sequenceAcknowledged:
@@ -353,7 +353,7 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 	if offer := flow.getOffer(); offer != nil && offer.isSiteChange {
 		record.Decision = encodeDecision(offer.Decision, flow.siteEpoch)
 		record.Dwell.RemainingTime, record.Dwell.IsUnconfirmed, record.Dwell.IsSuspended = dwellTime, true, false
-	} else if offer != nil && !offer.isLegacy {
+	} else if offer != nil {
 		record.Dwell.Offer, record.Dwell.HasOffer = encodeDecision(offer.Decision, flow.siteEpoch), true
 	}
 	if flow.hasFlag(flagPeerHasTuple) {
@@ -369,10 +369,8 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 		record.Kind = wire.FlowDeny
 	case flow.state == stateInbound:
 		record.Kind = wire.FlowRestore
-		if !t.isLegacyPeer(peer.site) {
-			record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
-			record.Service = t.aliasDeletedService(flow.service) // The owner may have missed the deletion.
-		}
+		record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
+		record.Service = t.aliasDeletedService(flow.service) // The owner may have missed the deletion.
 	case flow.sequence == sequenceUnsent:
 		flow.sequence = sequence
 		flow.flags |= flagPeerMayKnow

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -579,18 +577,4 @@ func TestRefusedDenialsAreStoredLast(t *testing.T) {
 	if len(kept.Flows) != len(expected.Flows) || endedCount != len(expected.Moves) {
 		t.Errorf("kept %d flows and %d ended ones, expected %d and %d", len(kept.Flows), endedCount, len(expected.Flows), len(expected.Moves))
 	}
-}
-
-func TestSecondReleaseIsExpectedToSkipNewFlowRecords(t *testing.T) {
-	data, err := cbor.Marshal(Usage{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var usageOfSecondRelease struct {
-		_         struct{} `cbor:",toarray"`
-		Path      PathKey
-		Policy    policy.ID
-		IsInbound bool
-	}
-	knownbug.ExpectFailure(t, 661, cbor.Unmarshal(data, &usageOfSecondRelease))
 }
