@@ -42,19 +42,15 @@ func (a *analysis) computeEndpoints() *ByPriority[Endpoints] {
 		return nil
 	}
 	window := a.getSettledWindow()
-	var totals ByPriority[endpointTotals]
-	for index := range a.flows {
-		flow := &a.flows[index]
-		if flow.pattern.IsTransaction {
-			continue
+	return new(mapClasses(a.flowsByClass, func(flows []*evaluatedFlow) Endpoints {
+		var totals endpointTotals
+		for _, flow := range flows {
+			if !flow.pattern.IsTransaction {
+				totals.addFlow(a.Model, flow, window, a.listEndpointSamples(flow, window))
+			}
 		}
-		flowSamples := a.listEndpointSamples(flow, window)
-		totals.All.addFlow(a.Model, flow, window, flowSamples)
-		if flow.isCritical {
-			totals.Critical.addFlow(a.Model, flow, window, flowSamples)
-		}
-	}
-	return &ByPriority[Endpoints]{Critical: totals.Critical.summarize(), All: totals.All.summarize()}
+		return totals.summarize()
+	}))
 }
 
 func sumReceivedBytes(samples []history.EndpointSample) (byteCount float64) {

@@ -71,16 +71,15 @@ func (a *analysis) computeEvents() (events []Event, times, recoveredTimes []ByPr
 	return events, times, parallel.Map(recoveriesByEvent, listRecoveredTimes)
 }
 
-func (a *analysis) addRecoveries(result *Event, recoveries []recovery) (times ByPriority[[]float64]) {
+func (a *analysis) addRecoveries(result *Event, recoveries []recovery) ByPriority[[]float64] {
 	slices.SortStableFunc(recoveries, func(a, b recovery) int { return cmp.Compare(b.Length(), a.Length()) })
-	criticalRecoveries := slices.DeleteFunc(slices.Clone(recoveries), func(r recovery) bool { return !r.flow.isCritical })
-	result.RecoveryMs.Critical, times.Critical = summarizeRecoveries(criticalRecoveries)
-	result.RecoveryMs.All, times.All = summarizeRecoveries(recoveries)
+	byClass := groupRecoveriesByClass(recoveries)
+	result.RecoveryMs = mapClasses(byClass, summarizeRecoveries)
 	if len(recoveries) > 0 {
 		result.WorstSite = a.Topology.Site(recoveries[0].flow.Source).Name
-		result.SlowestFlows = ByPriority[[]SlowFlow]{Critical: a.describeSlowFlows(criticalRecoveries), All: a.describeSlowFlows(recoveries)}
+		result.SlowestFlows = mapClasses(byClass, a.describeSlowFlows)
 	}
-	return times
+	return mapClasses(byClass, listRecoveryTimes)
 }
 
 // addEffects adds the figures that depend on when the event actually began and ended, all its flaps taken together.

@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -20,21 +19,6 @@ type FlowMetrics struct {
 	FlowSeconds  ByPriority[FlowSeconds] `json:"flow_seconds"`
 	CostRatio    float64                 `json:"cost_ratio"`
 	Moves        Moves                   `json:"moves"`
-}
-
-// ByPriority holds a figure for the flows with priority 0 or 1, and for all flows.
-type ByPriority[Figure any] struct {
-	Critical Figure `json:"critical"`
-	All      Figure `json:"all"`
-}
-
-// Classes yields the name and the figure of each priority class, "critical" first.
-func (b *ByPriority[Figure]) Classes() iter.Seq2[string, *Figure] {
-	return func(yield func(string, *Figure) bool) {
-		if yield("critical", &b.Critical) {
-			yield("all", &b.All)
-		}
-	}
 }
 
 // FlowSeconds is the time for which flows were alive, and the parts of it that were out of SLA.
@@ -89,16 +73,12 @@ func (a *analysis) computeFlowMetrics() (FlowMetrics, map[string]FlowMetrics) {
 // summarizeFlows returns the metrics of flows, except the cost ratio.
 func (a *analysis) summarizeFlows(flows []*evaluatedFlow) FlowMetrics {
 	metrics := FlowMetrics{FlowCount: len(flows), Moves: countMoves(flows)}
-	var criticalFlows []*evaluatedFlow
 	for _, flow := range flows {
-		if flow.isCritical {
-			criticalFlows = append(criticalFlows, flow)
-		}
 		if slices.ContainsFunc(flow.breaches, func(b breach) bool { return b.cause == CauseRefused }) {
 			metrics.RefusedCount++
 		}
 	}
-	metrics.FlowSeconds = ByPriority[FlowSeconds]{Critical: sumFlowSeconds(criticalFlows), All: sumFlowSeconds(flows)}
+	metrics.FlowSeconds = mapClasses(groupFlowsByClass(flows), sumFlowSeconds)
 	return metrics
 }
 

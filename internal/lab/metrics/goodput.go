@@ -91,7 +91,7 @@ func (a *analysis) measureVolume(flow *evaluatedFlow) dataVolume {
 	if a.hasRealPackets() {
 		a.applyReceivedVolume(flow, &volume)
 	}
-	if flow.isCritical && !flow.Elastic && !flow.pattern.IsTransaction {
+	if flow.isCritical() && !flow.Elastic && !flow.pattern.IsTransaction {
 		volume.criticalSent, volume.criticalLost = volume.sent, volume.sent-volume.delivered
 		if !a.hasRealPackets() {
 			losses := computeMeanPathLosses(a.Model, flow, flow.counted)

@@ -42,6 +42,8 @@ type analysis struct {
 	*groundtruth.Model
 	window history.Interval // the counted part of the run
 	flows  []evaluatedFlow  // the counted flows
+	// flowsByClass points into flows.
+	flowsByClass ByPriority[[]*evaluatedFlow]
 
 	endpointSamples map[history.FlowID][]history.EndpointSample
 }
@@ -51,6 +53,11 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 	a := &analysis{Model: model, window: history.Interval{Start: model.History.Scenario.Warmup, End: model.History.Scenario.EndTime()}}
 	a.endpointSamples = groupEndpointSamples(model.History)
 	a.flows = slices.Concat(parallel.MapChunks(model.Flows, flowsPerChunk, a.evaluateFlows)...)
+	pointers := make([]*evaluatedFlow, len(a.flows))
+	for index := range a.flows {
+		pointers[index] = &a.flows[index]
+	}
+	a.flowsByClass = groupFlowsByClass(pointers)
 
 	var metrics Metrics
 	var series Series

@@ -153,25 +153,29 @@ func (f *evaluatedFlow) staysOutOfSLA(onsetIndex int, start time.Duration) bool 
 }
 
 // listRecoveredTimes returns the sorted times, in milliseconds, of the recoveries that ended within the SLA.
-func listRecoveredTimes(recoveries []recovery) (times ByPriority[[]float64]) {
+func listRecoveredTimes(recoveries []recovery) ByPriority[[]float64] {
 	recovered := slices.DeleteFunc(slices.Clone(recoveries), func(r recovery) bool { return r.isUnrecovered || r.isStillOutOfSLA })
-	_, times.All = summarizeRecoveries(recovered)
-	_, times.Critical = summarizeRecoveries(slices.DeleteFunc(recovered, func(r recovery) bool { return !r.flow.isCritical }))
-	return times
+	return mapClasses(groupRecoveriesByClass(recovered), listRecoveryTimes)
 }
 
-// summarizeRecoveries returns the distribution of recoveries and their sorted times in milliseconds.
-func summarizeRecoveries(recoveries []recovery) (Recovery, []float64) {
-	var summary Recovery
+// listRecoveryTimes returns the sorted times of recoveries in milliseconds.
+func listRecoveryTimes(recoveries []recovery) []float64 {
 	times := make([]float64, len(recoveries))
 	for index, recovery := range recoveries {
 		times[index] = units.ToMilliseconds(recovery.Length().Round(100 * time.Microsecond))
+	}
+	slices.Sort(times)
+	return times
+}
+
+func summarizeRecoveries(recoveries []recovery) Recovery {
+	summary := Recovery{Distribution: NewDistribution(listRecoveryTimes(recoveries))}
+	for _, recovery := range recoveries {
 		if recovery.isUnrecovered {
 			summary.Unrecovered++
 		} else if recovery.isStillOutOfSLA {
 			summary.StillOutOfSLA++
 		}
 	}
-	summary.Distribution = NewDistribution(times)
-	return summary, times
+	return summary
 }

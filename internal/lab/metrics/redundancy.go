@@ -24,7 +24,7 @@ func (a *analysis) computeRedundancy(total dataVolume) Redundancy {
 	var criticalTime, copyTime time.Duration
 	for index := range a.flows {
 		flow := &a.flows[index]
-		if !flow.isCritical {
+		if !flow.isCritical() {
 			continue
 		}
 		criticalTime += flow.counted.Length()

@@ -65,34 +65,27 @@ func (a *analysis) computeTimeSeries() TimeSeries {
 	grid := bucketGrid{
 		window: a.window, bucketLength: max(divideRoundingUp(a.window.Length(), maxBucketCount*minBucketLength), 1) * minBucketLength,
 	}
-	countFlows := func(isIncluded func(*evaluatedFlow, *breach) bool) []float64 {
-		counts := grid.newSeries()
-		for flowIndex := range a.flows {
-			flow := &a.flows[flowIndex]
-			for index := range flow.breaches {
-				if breach := &flow.breaches[index]; isIncluded(flow, breach) {
-					grid.addValue(counts, breach.Interval, 1)
+	countFlows := func(isIncluded func(*breach) bool) ByPriority[[]float64] {
+		return mapClasses(a.flowsByClass, func(flows []*evaluatedFlow) []float64 {
+			counts := grid.newSeries()
+			for _, flow := range flows {
+				for index := range flow.breaches {
+					if breach := &flow.breaches[index]; isIncluded(breach) {
+						grid.addValue(counts, breach.Interval, 1)
+					}
 				}
 			}
-		}
-		for index, count := range counts {
-			counts[index] = roundToThousandths(count)
-		}
-		return counts
+			for index, count := range counts {
+				counts[index] = roundToThousandths(count)
+			}
+			return counts
+		})
 	}
 	return TimeSeries{
-		BucketSeconds: grid.bucketLength.Seconds(),
-		OutOfSLAFlows: ByPriority[[]float64]{
-			Critical: countFlows(func(flow *evaluatedFlow, _ *breach) bool { return flow.isCritical }),
-			All:      countFlows(func(*evaluatedFlow, *breach) bool { return true }),
-		},
-		AvoidableFlows: ByPriority[[]float64]{
-			Critical: countFlows(func(flow *evaluatedFlow, breach *breach) bool {
-				return flow.isCritical && breach.avoidability == avoidable
-			}),
-			All: countFlows(func(_ *evaluatedFlow, breach *breach) bool { return breach.avoidability == avoidable }),
-		},
-		Trunks: a.computeTrunkSeries(grid),
+		BucketSeconds:  grid.bucketLength.Seconds(),
+		OutOfSLAFlows:  countFlows(func(*breach) bool { return true }),
+		AvoidableFlows: countFlows(func(breach *breach) bool { return breach.avoidability == avoidable }),
+		Trunks:         a.computeTrunkSeries(grid),
 	}
 }
 

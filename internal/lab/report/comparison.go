@@ -114,15 +114,16 @@ func buildPooledTable(reports []*Report) table {
 
 func poolRecoveries(reports []*Report, eventIndex int) metrics.ByPriority[metrics.Recovery] {
 	var pooled metrics.ByPriority[metrics.Recovery]
-	var criticalTimes, allTimes []float64
+	var pooledTimes metrics.ByPriority[[]float64]
 	for _, report := range reports {
-		pooled.Critical.Unrecovered += report.Events[eventIndex].RecoveryMs.Critical.Unrecovered
-		pooled.All.Unrecovered += report.Events[eventIndex].RecoveryMs.All.Unrecovered
-		pooled.Critical.StillOutOfSLA += report.Events[eventIndex].RecoveryMs.Critical.StillOutOfSLA
-		pooled.All.StillOutOfSLA += report.Events[eventIndex].RecoveryMs.All.StillOutOfSLA
-		criticalTimes = append(criticalTimes, report.Series.Recoveries[eventIndex].Critical...)
-		allTimes = append(allTimes, report.Series.Recoveries[eventIndex].All...)
+		metrics.Merge(&pooled, &report.Events[eventIndex].RecoveryMs, func(total *metrics.Recovery, recovery metrics.Recovery) {
+			total.Unrecovered += recovery.Unrecovered
+			total.StillOutOfSLA += recovery.StillOutOfSLA
+		})
+		metrics.Merge(&pooledTimes, &report.Series.Recoveries[eventIndex], func(total *[]float64, times []float64) {
+			*total = append(*total, times...)
+		})
 	}
-	pooled.Critical.Distribution, pooled.All.Distribution = metrics.NewDistribution(criticalTimes), metrics.NewDistribution(allTimes)
+	metrics.Merge(&pooled, &pooledTimes, func(total *metrics.Recovery, times []float64) { total.Distribution = metrics.NewDistribution(times) })
 	return pooled
 }

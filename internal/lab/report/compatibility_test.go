@@ -44,7 +44,9 @@ func checkStoredFigures(t *testing.T, storedDirectory string, dataPlane history.
 	if err != nil {
 		t.Fatal(err)
 	}
-	options = append(options, cmpopts.IgnoreFields(metrics.Metrics{}, "CriticalLossPercent"), cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0))
+	isInteractive := func(path cmp.Path) bool { return path.Last().String() == ".Interactive" }
+	options = append(options, cmp.FilterPath(isInteractive, cmp.Ignore()),
+		cmpopts.IgnoreFields(metrics.Metrics{}, "CriticalLossPercent"), cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0))
 	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options...) +
 		cmp.Diff(expected.Series, actual.Series, options...); difference != "" {
 		t.Errorf("figures differ (-expected +actual):\n%s", difference)

@@ -47,6 +47,7 @@ func (r *Report) writeHTML(path string) error {
 		FigureTables:  r.buildFigureTables(pagePolicyCount),
 		FlowCharts: []chart{
 			r.buildFlowChart("Critical flows", r.Series.OutOfSLAFlows.Critical, r.Series.AvoidableFlows.Critical),
+			r.buildFlowChart("Interactive flows", r.Series.OutOfSLAFlows.Interactive, r.Series.AvoidableFlows.Interactive),
 			r.buildFlowChart("All flows", r.Series.OutOfSLAFlows.All, r.Series.AvoidableFlows.All),
 		},
 		RecoveryCharts: r.buildRecoveryCharts(),
@@ -125,8 +126,12 @@ func (r *Report) buildRecoveryCharts() []chart {
 		if recovery.All.Count == 0 {
 			continue
 		}
-		result := newChart(r.labelEvent(index), "recovery time (ms)", "% of flows back within SLA",
-			buildRecoveryLine("all", 0, &recovery.All, times.All), buildRecoveryLine("critical", 1, &recovery.Critical, times.Critical))
+		lines := slices.DeleteFunc([]line{
+			buildRecoveryLine("all", 0, &recovery.All, times.All),
+			buildRecoveryLine("critical", 1, &recovery.Critical, times.Critical),
+			buildRecoveryLine("interactive", 2, &recovery.Interactive, times.Interactive),
+		}, func(classLine line) bool { return classLine.Points == nil })
+		result := newChart(r.labelEvent(index), "recovery time (ms)", "% of flows back within SLA", lines...)
 		result.Y.maxValue = 100
 		charts = append(charts, result)
 	}

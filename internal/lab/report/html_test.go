@@ -27,7 +27,7 @@ func TestPageInBrowser(t *testing.T) {
 		"#verdicts > :nth-child(2) td:nth-child(2)": {
 			"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held", "held",
 		},
-		"#flows figcaption b":                         {"Critical flows", "All flows"},
+		"#flows figcaption b":                         {"Critical flows", "Interactive flows", "All flows"},
 		"#recovery figcaption b":                      {"2. fail trunk east/mpls"},
 		"#trunks > .charts figcaption b":              {"east", "far"},
 		"#trunks details figcaption b":                {"west", "north", "south"},

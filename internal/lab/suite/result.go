@@ -83,10 +83,9 @@ func (r *Run) copyFigures(figures *report.Report) {
 			r.Violations[verdict.Name] = verdict.Violations
 		}
 	}
-	r.RecoveryMs = metrics.ByPriority[Histogram]{Critical: Histogram{}, All: Histogram{}}
+	r.RecoveryMs = metrics.ByPriority[Histogram]{Critical: Histogram{}, Interactive: Histogram{}, All: Histogram{}}
 	for _, times := range figures.Series.Recoveries {
-		r.RecoveryMs.Critical.addSamples(times.Critical)
-		r.RecoveryMs.All.addSamples(times.All)
+		metrics.Merge(&r.RecoveryMs, &times, (*Histogram).addSamples)
 	}
 	r.FlowSeconds, r.FlowCount = figures.FlowSeconds, figures.FlowCount
 	r.MoveCount, r.FalseFailovers = figures.Moves.Total, figures.Moves.FalseFailures
