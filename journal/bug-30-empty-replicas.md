@@ -26,7 +26,7 @@ Any packet can delay a formation, but only a handshake that decrypts with the me
 
 **Three empty replicas beside two that lag** are [bug 371](bug-371-three-lost-two-lagging.md).
 
-**Given up: the inputs of a first boot.** Take a genesis file with no other site that has a key, or one whose only reachable other sites run version 1, because they missed every edit or lost their disks too.
+**The inputs of a first boot.** Take a genesis file with no other site that has a key, or one whose only reachable other sites run version 1, because they missed every edit or lost their disks too.
 Compare its first boot with five replicas that have lost every file and start from it. Their files, keys and packets are equal, and their clocks may be, because any time may pass between `init` and a first boot.
 The second setting is exactly steps 4 and 6 of the deployment guide, which must take an edit as version 2 without a command. After the loss it must not.
 In the first, only a command could separate the two, and every mesh that starts with five sites would need it, against the released documents.
@@ -36,7 +36,22 @@ Numbering a first edit by the date would avoid the repeated number, but the empt
 The proof ends with the first packet of a newer gateway, which is what the evidence covers ([351](bug-351-replaced-uplinks.md) closed a gap in that). If the second history has passed the real one's number by then,
 the gateway's version is no evidence, and it takes the second history as it would after any split.
 
+**Closed by the operator's statement.** Since the inputs are equal, the first group needs one more input.
+
+| Option | Result |
+|---|---|
+| Always `replica found` | Closes every case, but every script that follows the released guide stops at its first start. Not built again |
+| A setting, as etcd's `initial-cluster-state` | Configuration management restores it with the machine. Rejected by argument |
+| The genesis file's modification time | `cp` and `install` renew it, so a reinstalled replica looks new. Rejected by argument |
+| **Kept:** `init` writes its time into the file, and counts as the statement for 15 minutes; later, `replica found` | The guide runs unchanged. A deployment by hand takes one more command, which the status names |
+
+The time is outside the snapshot, so mesh IDs stay reproducible. Files below level 5 have none, because release 0.3 must read them: an existing mesh's original file never founds a group again.
+`accept-local-version` at one replica used to pass for a recorded first group, and no longer does.
+
+**What remains.** A mesh whose five replicas lose every file and restart within 15 minutes of `init`, and hear no later version, begins at version 1 again.
+The statement is then `init` itself. The old expected failure ran in exactly that period; its replacement keeps the fault, lets the period pass, and demands a refusal.
+
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
 `TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore, and fails likewise.
 `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber` was an expected failure, and `TestRestoreFoundsMeshWithoutItsBranches` covers its override.
-Expected failure: `TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber`.
+`TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber` was the last expected failure. `founding_test.go` in `replication` and `cli` covers the command.

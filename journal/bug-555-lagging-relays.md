@@ -11,7 +11,10 @@ A home relay no longer counts if it holds an older version than the site, or run
 
 **Cost.** While all of its home relays run an earlier release and are no replicas, an upgraded site sends a replica one query a second.
 
-**Open, no time.** A relay whose disk hangs reports no failure, so the first version after that waits for the rejoin query. A timeout was not tried: a large update also takes long, and would send every site to the replicas.
+**A disk that hangs** reports no failure, and blocks the executor that verifies updates. The storage monitor already tells a write that has hung for 2 s from a long computation.
+While one hangs, a relay announces the version that a replica has stated, and fails the pulls, so its sites ask the replicas and random sites, and pull from any that has it.
+The first version after the hang is about 2 s late, and later ones are not. That version is unverified, so only a replica's word counts, and it is forgotten when the write ends.
+A timeout on the update was rejected: a large one also takes long, and would send every site to the replicas.
 
 **Tests.** `TestVersionsPassRelaysThatCannotStoreThem` and `TestVersionsPassRelaysOfThePreviousRelease` failed without the fix, and the script passes.
-`TestVersionsAreExpectedToWaitForRelaysWhoseDisksHang` is the expected failure.
+`TestVersionsPassRelaysWhoseDisksHang` was the expected failure.

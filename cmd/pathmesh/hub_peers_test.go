@@ -171,7 +171,7 @@ type branchShard struct {
 func (s *branchShard) addBranch(genesis *config.Config, site *config.Site) (err error) {
 	p := &branch{site: site, shard: s, destinations: []mesh.SiteID{hubSite}}
 	options := gateway.Options{
-		Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis,
+		Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, IsNewMesh: true,
 		Storage: store.NewMemory(), Executor: p, Sender: p, OnFlowEvent: p.recordFlowEvent,
 	}
 	rand.Read(options.Seed[:])

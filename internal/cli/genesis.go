@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ import (
 
 func newInitCommand(options *globalOptions) *cobra.Command {
 	var inputs genesisInputs
-	command := newGenesisCommand(options, inputs.buildGenesis)
+	command := newGenesisCommand(options, time.Now(), inputs.buildGenesis)
 	command.Use = "init --inventory FILE"
 	command.Short = "Create version 1 of the configuration, as the genesis file that every gateway starts from"
 	command.Flags().StringVar(&inputs.inventoryPath, "inventory", "", "YAML `file` of carriers, sites, services, replicas and operators")
@@ -31,7 +32,7 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 
 func newExportGenesisCommand(options *globalOptions) *cobra.Command {
 	var isLocal bool
-	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) {
+	command := newGenesisCommand(options, time.Time{}, func(command *cobra.Command) (*config.Config, error) {
 		if isLocal {
 			return options.fetchConfig(command)
 		}
@@ -47,7 +48,8 @@ func newExportGenesisCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func newGenesisCommand(options *globalOptions, getGenesis func(*cobra.Command) (*config.Config, error)) *cobra.Command {
+// newGenesisCommand takes a zero creationTime unless the command creates a mesh.
+func newGenesisCommand(options *globalOptions, creationTime time.Time, getGenesis func(*cobra.Command) (*config.Config, error)) *cobra.Command {
 	command := &cobra.Command{GroupID: groupSetup, Args: requireArguments(0, 0)}
 	outputPath := command.Flags().StringP("output", "o", "genesis.bin", "`file` to write")
 	force := command.Flags().Bool("force", false, "overwrite an existing output file")
@@ -59,10 +61,10 @@ func newGenesisCommand(options *globalOptions, getGenesis func(*cobra.Command) (
 		if info, err := os.Stat(*outputPath); err == nil && (!*force || !info.Mode().IsRegular()) {
 			return fmt.Errorf("%s already exists; choose another --output, or overwrite a regular file with --force", *outputPath)
 		}
-		if err := config.WriteGenesisFile(*outputPath, genesis); err != nil {
+		if err := (config.GenesisFile{Config: genesis, CreationTime: creationTime}).Write(*outputPath); err != nil {
 			return err
 		}
-		summary := genesisSummary{genesis.MeshID.String(), genesis.Version, genesis.SiteCount(), len(genesis.Policies.All())}
+		summary := summarizeGenesis(genesis)
 		return printValue(command, options, summary, func(output *textOutput) {
 			output.writeLinef("wrote %s: version %d of mesh %.16s, with %s and %s", *outputPath, summary.Version, summary.MeshID,
 				formatQuantity(summary.SiteCount, "site", "sites"), formatQuantity(summary.PolicyCount, "policy", "policies"))
@@ -76,6 +78,10 @@ type genesisSummary struct {
 	Version     uint64 `json:"version"`
 	SiteCount   int    `json:"site_count"`
 	PolicyCount int    `json:"policy_count"`
+}
+
+func summarizeGenesis(genesis *config.Config) genesisSummary {
+	return genesisSummary{genesis.MeshID.String(), genesis.Version, genesis.SiteCount(), len(genesis.Policies.All())}
 }
 
 type genesisInputs struct {

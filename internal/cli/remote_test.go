@@ -76,6 +76,7 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 		"uplink drain fiber --gateway site-7":                 `^pathmesh: site site-7: this site has no uplink named "fiber"`,
 		"status --gateway site-77":                            `site-77`,
 		"status --gateway=":                                   `--gateway is empty`,
+		"replica found --gateway site-1":                      `only on the gateway's own socket`,
 		"replica vouch --gateway site-1":                      `only on the gateway's own socket`,
 		"replica restore --gateway site-1":                    `only on the gateway's own socket`,
 		"accept-local-version --gateway site-7":               `only on the gateway's own socket`,

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,7 @@ import (
 func newRepairCommand(options *globalOptions) *cobra.Command {
 	var settingsPath string
 	var baseVersion uint64
-	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) {
+	command := newGenesisCommand(options, time.Time{}, func(command *cobra.Command) (*config.Config, error) {
 		operations, err := parseRepairs(command.Flags().Args())
 		if err != nil {
 			return nil, err

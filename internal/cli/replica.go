@@ -12,7 +12,7 @@ import (
 func newReplicaCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("replica", "Inspect and repair the five replicas that commit edits", groupConfigure,
 		newReplicationStatusCommand(options), newReplicaReplaceCommand(options),
-		newReplicaVouchCommand(options), newReplicaRestoreCommand(options))
+		newReplicaFoundCommand(options), newReplicaVouchCommand(options), newReplicaRestoreCommand(options))
 }
 
 func newReplicationStatusCommand(options *globalOptions) *cobra.Command {
@@ -71,6 +71,32 @@ It catches up and votes without further steps. Replace one replica at a time.
 		return nil
 	}
 	return command
+}
+
+func newReplicaFoundCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "found",
+		Short: "Declare that the mesh is new, so that five empty replicas start at version 1",
+		Long: `Declare that the mesh is new, so that five empty replicas start at version 1.
+
+Run it once, on one replica, at the first deployment. It is not needed if a replica was started
+within 15 minutes of 'pathmesh init'. Never run it for a mesh that has taken an edit: version
+numbers would be used again. Use 'pathmesh replica restore' for that.`,
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			response, err := options.newClient().Config.FoundReplicaGroup(command.Context(), &pathmeshv1.FoundReplicaGroupRequest{})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, response, func(output *textOutput) {
+				if response.HasGroup {
+					output.writeLinef("the replica group has already formed")
+					return
+				}
+				output.writeLinef("the replica group forms once all five replicas are in contact; 'pathmesh replica status' shows it")
+			})
+		},
+	}
 }
 
 func newReplicaVouchCommand(options *globalOptions) *cobra.Command {

@@ -152,6 +152,9 @@ func startMeshAtLevel3(t *testing.T) []*daemontest.Gateway {
 		gateway.Settings.GenesisFile = path
 		gateway.Start()
 	}
+	if code, output := executeAtGateway(t, gateways[0], "replica found"); code != 0 {
+		t.Fatal(output)
+	}
 	for _, gateway := range gateways {
 		gateway.WaitUntilReady()
 	}

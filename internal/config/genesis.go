@@ -1,14 +1,8 @@
 package config
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"fmt"
-
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
-	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 // NewGenesis returns version 1 of a new mesh. The site, service or carrier at index i of
@@ -63,34 +57,6 @@ func createAll[Spec namedSpec](table entryTable[Spec], path string, specs []Spec
 		}
 	}
 	return nil
-}
-
-// WriteGenesisFile atomically writes the version that a gateway trusts at its first start: version 1,
-// or a later version for a site that was added later. The file is the snapshot, then its SHA-256 hash.
-func WriteGenesisFile(path string, genesis *Config) error {
-	snapshot := genesis.EncodeSnapshot()
-	checksum := sha256.Sum256(snapshot)
-	if err := durable.ReplaceFile(path, append(snapshot, checksum[:]...), 0o644); err != nil {
-		return fmt.Errorf("write genesis file %s: %w", path, err)
-	}
-	return nil
-}
-
-// ReadGenesisFile reads a file that WriteGenesisFile wrote.
-func ReadGenesisFile(path string) (*Config, error) {
-	data, err := limitedfile.Read(path, MaxSnapshotSize+sha256.Size)
-	if err != nil {
-		return nil, fmt.Errorf("read genesis file: %w", err)
-	}
-	snapshot := data[:max(len(data)-sha256.Size, 0)]
-	if checksum := sha256.Sum256(snapshot); !bytes.Equal(checksum[:], data[len(snapshot):]) {
-		return nil, fmt.Errorf("%s: checksum mismatch: the file is damaged, or was not written by pathmesh init or pathmesh export-genesis", path)
-	}
-	genesis, err := DecodeSnapshot(snapshot)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return genesis, nil
 }
 
 // NewEmpty returns the configuration that precedes version 1. It has no inventory and only the built-in policy.

@@ -60,6 +60,7 @@ type daemon struct {
 
 	key        config.PrivateKey
 	genesis    *config.Config
+	isNewMesh  bool
 	site       mesh.SiteID
 	storage    *monitoredDisk
 	loop       *loop.Loop
@@ -124,9 +125,11 @@ func (d *daemon) loadIdentity() (err error) {
 	if d.key, err = config.ReadKeyFile(d.settings.KeyFile); err != nil {
 		return fmt.Errorf("key_file: %w", err)
 	}
-	if d.genesis, err = config.ReadGenesisFile(d.settings.GenesisFile); err != nil {
+	file, err := config.LoadGenesisFile(d.settings.GenesisFile)
+	if err != nil {
 		return fmt.Errorf("genesis_file: %w", err)
 	}
+	d.genesis, d.isNewMesh = file.Config, file.IsNewMesh(time.Now())
 	site := d.genesis.SiteByPublicKey(d.key.Public())
 	if site == nil {
 		return fmt.Errorf(
@@ -171,7 +174,7 @@ func (d *daemon) createGateway() (err error) {
 	executor := loop.NewExecutor(d.loop)
 	d.addCleanup(executor.Wait) // Disk writes must end before the directories are unlocked.
 	options := gateway.Options{
-		Site: d.site, Key: d.key, Genesis: d.genesis,
+		Site: d.site, Key: d.key, Genesis: d.genesis, IsNewMesh: d.isNewMesh,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy,
 		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),

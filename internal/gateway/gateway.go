@@ -71,6 +71,7 @@ type Options struct {
 	OnFlowEvent func(flow.Event)
 	OnEvent     func(Event)
 
+	IsNewMesh      bool                      // see replication.Options
 	PrepareVersion func(next *config.Config) // see replication.Options
 
 	// A fleet query reports the release, and the driver's reasons why the gateway is not ready.
@@ -125,7 +126,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Site: options.Site, Key: options.Key, Genesis: options.Genesis,
 		Storage: options.Storage, Executor: options.Executor, Random: random, Logger: options.Logger,
 		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState,
-		PrepareVersion: options.PrepareVersion,
+		IsNewMesh: options.IsNewMesh, PrepareVersion: options.PrepareVersion,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load configuration: %w", err)

@@ -28,6 +28,8 @@ type event struct {
 
 // cluster runs configuration planes in virtual time, and checks P2 whenever one applies a version.
 type cluster struct {
+	isFoundingPeriodOver bool
+
 	tb      testing.TB
 	now     mesh.Time
 	random  *rand.Rand

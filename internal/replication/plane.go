@@ -146,6 +146,7 @@ func (p *Plane) HandleMessage(now mesh.Time, path mesh.Path, data []byte) {
 // Advance runs the timers that are due, and performs the work that earlier calls queued.
 func (p *Plane) Advance(now mesh.Time) {
 	p.disk.Advance(now)
+	p.gossip.SetDiskStalled(now, p.disk.CheckProgress() != nil)
 	for {
 		p.gossip.Advance(now)
 		p.client.advance(now)

@@ -9,7 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// ErrNotReplica is the result of MarkCurrent and Restore on a gateway that is not a replica.
+// ErrNotReplica is the result of FoundGroup, MarkCurrent and Restore on a gateway that is not a replica.
 var ErrNotReplica = errors.New("this gateway is not one of the five replicas")
 
 // ReplicaPhase states how far a replica is from voting.
@@ -51,6 +51,14 @@ func (c *client) listStatuses(finished *call) []ReplicaStatus {
 		}
 	}
 	return statuses
+}
+
+// FoundGroup calls replica.Replica.FoundGroup on the local replica.
+func (p *Plane) FoundGroup(now mesh.Time) (hasGroup bool, err error) {
+	if p.replica == nil {
+		return false, ErrNotReplica
+	}
+	return p.replica.FoundGroup(now)
 }
 
 // MarkCurrent calls replica.Replica.MarkCurrent on the local replica.

@@ -13,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/replication/gossip"
 	"pathmesh.example/pathmesh/internal/replication/replica"
 	"pathmesh.example/pathmesh/internal/replication/store"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -118,23 +117,6 @@ func TestRestoreFoundsMeshWithoutItsBranches(t *testing.T) {
 	c.nodes[0].commitEdits(1)
 	startNodes(c.branch())
 	c.waitUntilConverged(5 * time.Second)
-}
-
-// All that the replicas hold and hear equals a first boot, if the genesis file has no other gateway or one of them still runs it.
-func TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber(t *testing.T) {
-	for _, siteCount := range []int{5, 6} {
-		c := newCluster(t, siteCount)
-		c.nodes[0].commitEdits(1)
-		c.wipeReplicasAlone()
-		if siteCount > 5 {
-			c.stateFirstVersion()
-		}
-		var violation error
-		if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version == 2 {
-			violation = errors.New("a second edit was acknowledged as version 2, expected a refusal or a higher version")
-		}
-		knownbug.ExpectFailure(t, 30, violation)
-	}
 }
 
 func TestRestoreReusesNoNumberOfLostEdit(t *testing.T) {

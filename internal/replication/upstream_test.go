@@ -9,7 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -64,12 +63,14 @@ func TestVersionsPassRelaysOfThePreviousRelease(t *testing.T) {
 	}
 }
 
-func TestVersionsAreExpectedToWaitForRelaysWhoseDisksHang(t *testing.T) {
+func TestVersionsPassRelaysWhoseDisksHang(t *testing.T) {
 	c, relays, branches := newClusterWithSeparateRelays(t)
 	for _, relay := range relays {
 		relay.diskTime = c.now.Add(time.Hour)
 	}
-	knownbug.ExpectFailure(t, 555, c.checkEditsReach(branches))
+	if err := c.checkEditsReach(branches); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestBranchThatWasStoppedHearsOfTheVersionThatItsRelaysCannotStore(t *testing.T) {

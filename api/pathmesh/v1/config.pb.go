@@ -2163,6 +2163,87 @@ func (x *FeatureLevelSpread) GetSites() []string {
 	return nil
 }
 
+type FoundReplicaGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundReplicaGroupRequest) Reset() {
+	*x = FoundReplicaGroupRequest{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundReplicaGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundReplicaGroupRequest) ProtoMessage() {}
+
+func (x *FoundReplicaGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundReplicaGroupRequest.ProtoReflect.Descriptor instead.
+func (*FoundReplicaGroupRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
+}
+
+type FoundReplicaGroupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group had already formed, so the call changed nothing.
+	HasGroup      bool `protobuf:"varint,1,opt,name=has_group,json=hasGroup,proto3" json:"has_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundReplicaGroupResponse) Reset() {
+	*x = FoundReplicaGroupResponse{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundReplicaGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundReplicaGroupResponse) ProtoMessage() {}
+
+func (x *FoundReplicaGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundReplicaGroupResponse.ProtoReflect.Descriptor instead.
+func (*FoundReplicaGroupResponse) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FoundReplicaGroupResponse) GetHasGroup() bool {
+	if x != nil {
+		return x.HasGroup
+	}
+	return false
+}
+
 type VouchForReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2171,7 +2252,7 @@ type VouchForReplicaRequest struct {
 
 func (x *VouchForReplicaRequest) Reset() {
 	*x = VouchForReplicaRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2264,7 @@ func (x *VouchForReplicaRequest) String() string {
 func (*VouchForReplicaRequest) ProtoMessage() {}
 
 func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2277,7 @@ func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaRequest.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 type VouchForReplicaResponse struct {
@@ -2207,7 +2288,7 @@ type VouchForReplicaResponse struct {
 
 func (x *VouchForReplicaResponse) Reset() {
 	*x = VouchForReplicaResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2300,7 @@ func (x *VouchForReplicaResponse) String() string {
 func (*VouchForReplicaResponse) ProtoMessage() {}
 
 func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2313,7 @@ func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaResponse.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 type RestoreReplicasRequest struct {
@@ -2247,7 +2328,7 @@ type RestoreReplicasRequest struct {
 
 func (x *RestoreReplicasRequest) Reset() {
 	*x = RestoreReplicasRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2340,7 @@ func (x *RestoreReplicasRequest) String() string {
 func (*RestoreReplicasRequest) ProtoMessage() {}
 
 func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2353,7 @@ func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasRequest.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestoreReplicasRequest) GetAllowMissing() bool {
@@ -2299,7 +2380,7 @@ type RestoreReplicasResponse struct {
 
 func (x *RestoreReplicasResponse) Reset() {
 	*x = RestoreReplicasResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2392,7 @@ func (x *RestoreReplicasResponse) String() string {
 func (*RestoreReplicasResponse) ProtoMessage() {}
 
 func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2405,7 @@ func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasResponse.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestoreReplicasResponse) GetVersion() uint64 {
@@ -2342,7 +2423,7 @@ type AcceptLocalVersionRequest struct {
 
 func (x *AcceptLocalVersionRequest) Reset() {
 	*x = AcceptLocalVersionRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[34]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2435,7 @@ func (x *AcceptLocalVersionRequest) String() string {
 func (*AcceptLocalVersionRequest) ProtoMessage() {}
 
 func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[34]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2448,7 @@ func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{34}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{36}
 }
 
 type AcceptLocalVersionResponse struct {
@@ -2379,7 +2460,7 @@ type AcceptLocalVersionResponse struct {
 
 func (x *AcceptLocalVersionResponse) Reset() {
 	*x = AcceptLocalVersionResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[35]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2472,7 @@ func (x *AcceptLocalVersionResponse) String() string {
 func (*AcceptLocalVersionResponse) ProtoMessage() {}
 
 func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[35]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2485,7 @@ func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{35}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcceptLocalVersionResponse) GetVersion() uint64 {
@@ -2582,7 +2663,10 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\"V\n" +
 	"\x12FeatureLevelSpread\x12*\n" +
 	"\x11max_feature_level\x18\x01 \x01(\rR\x0fmaxFeatureLevel\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x18\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x1a\n" +
+	"\x18FoundReplicaGroupRequest\"8\n" +
+	"\x19FoundReplicaGroupResponse\x12\x1b\n" +
+	"\thas_group\x18\x01 \x01(\bR\bhasGroup\"\x18\n" +
 	"\x16VouchForReplicaRequest\"\x19\n" +
 	"\x17VouchForReplicaResponse\"\\\n" +
 	"\x16RestoreReplicasRequest\x12#\n" +
@@ -2598,7 +2682,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x18EDIT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19EDIT_OUTCOME_ACKNOWLEDGED\x10\x01\x12\x18\n" +
 	"\x14EDIT_OUTCOME_REFUSED\x10\x02\x12\x18\n" +
-	"\x14EDIT_OUTCOME_UNKNOWN\x10\x032\xd4\a\n" +
+	"\x14EDIT_OUTCOME_UNKNOWN\x10\x032\xb8\b\n" +
 	"\rConfigService\x12P\n" +
 	"\vGetSnapshot\x12\x1f.pathmesh.v1.GetSnapshotRequest\x1a .pathmesh.v1.GetSnapshotResponse\x12P\n" +
 	"\vGetPolicies\x12\x1f.pathmesh.v1.GetPoliciesRequest\x1a .pathmesh.v1.GetPoliciesResponse\x12G\n" +
@@ -2609,7 +2693,8 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"LookUpEdit\x12\x1e.pathmesh.v1.LookUpEditRequest\x1a\x1f.pathmesh.v1.LookUpEditResponse\x12P\n" +
 	"\vListHistory\x12\x1f.pathmesh.v1.ListHistoryRequest\x1a .pathmesh.v1.ListHistoryResponse\x12k\n" +
 	"\x14GetReplicationStatus\x12(.pathmesh.v1.GetReplicationStatusRequest\x1a).pathmesh.v1.GetReplicationStatusResponse\x12V\n" +
-	"\rGetLocalState\x12!.pathmesh.v1.GetLocalStateRequest\x1a\".pathmesh.v1.GetLocalStateResponse\x12\\\n" +
+	"\rGetLocalState\x12!.pathmesh.v1.GetLocalStateRequest\x1a\".pathmesh.v1.GetLocalStateResponse\x12b\n" +
+	"\x11FoundReplicaGroup\x12%.pathmesh.v1.FoundReplicaGroupRequest\x1a&.pathmesh.v1.FoundReplicaGroupResponse\x12\\\n" +
 	"\x0fVouchForReplica\x12#.pathmesh.v1.VouchForReplicaRequest\x1a$.pathmesh.v1.VouchForReplicaResponse\x12\\\n" +
 	"\x0fRestoreReplicas\x12#.pathmesh.v1.RestoreReplicasRequest\x1a$.pathmesh.v1.RestoreReplicasResponse\x12e\n" +
 	"\x12AcceptLocalVersion\x12&.pathmesh.v1.AcceptLocalVersionRequest\x1a'.pathmesh.v1.AcceptLocalVersionResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
@@ -2627,7 +2712,7 @@ func file_pathmesh_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_pathmesh_v1_config_proto_goTypes = []any{
 	(EditOutcome)(0),                     // 0: pathmesh.v1.EditOutcome
 	(*GetSnapshotRequest)(nil),           // 1: pathmesh.v1.GetSnapshotRequest
@@ -2660,13 +2745,15 @@ var file_pathmesh_v1_config_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),                // 28: pathmesh.v1.ReplicaStatus
 	(*VersionSpread)(nil),                // 29: pathmesh.v1.VersionSpread
 	(*FeatureLevelSpread)(nil),           // 30: pathmesh.v1.FeatureLevelSpread
-	(*VouchForReplicaRequest)(nil),       // 31: pathmesh.v1.VouchForReplicaRequest
-	(*VouchForReplicaResponse)(nil),      // 32: pathmesh.v1.VouchForReplicaResponse
-	(*RestoreReplicasRequest)(nil),       // 33: pathmesh.v1.RestoreReplicasRequest
-	(*RestoreReplicasResponse)(nil),      // 34: pathmesh.v1.RestoreReplicasResponse
-	(*AcceptLocalVersionRequest)(nil),    // 35: pathmesh.v1.AcceptLocalVersionRequest
-	(*AcceptLocalVersionResponse)(nil),   // 36: pathmesh.v1.AcceptLocalVersionResponse
-	(*Path)(nil),                         // 37: pathmesh.v1.Path
+	(*FoundReplicaGroupRequest)(nil),     // 31: pathmesh.v1.FoundReplicaGroupRequest
+	(*FoundReplicaGroupResponse)(nil),    // 32: pathmesh.v1.FoundReplicaGroupResponse
+	(*VouchForReplicaRequest)(nil),       // 33: pathmesh.v1.VouchForReplicaRequest
+	(*VouchForReplicaResponse)(nil),      // 34: pathmesh.v1.VouchForReplicaResponse
+	(*RestoreReplicasRequest)(nil),       // 35: pathmesh.v1.RestoreReplicasRequest
+	(*RestoreReplicasResponse)(nil),      // 36: pathmesh.v1.RestoreReplicasResponse
+	(*AcceptLocalVersionRequest)(nil),    // 37: pathmesh.v1.AcceptLocalVersionRequest
+	(*AcceptLocalVersionResponse)(nil),   // 38: pathmesh.v1.AcceptLocalVersionResponse
+	(*Path)(nil),                         // 39: pathmesh.v1.Path
 }
 var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.Operation.changes:type_name -> pathmesh.v1.FieldChange
@@ -2681,8 +2768,8 @@ var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	30, // 9: pathmesh.v1.PlanEditResponse.lagging_sites:type_name -> pathmesh.v1.FeatureLevelSpread
 	13, // 10: pathmesh.v1.PlanEditResponse.mesh_impact:type_name -> pathmesh.v1.MeshImpact
 	14, // 11: pathmesh.v1.MeshImpact.sites:type_name -> pathmesh.v1.SiteImpact
-	37, // 12: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
-	37, // 13: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
+	39, // 12: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
+	39, // 13: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
 	0,  // 14: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
 	16, // 15: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
 	16, // 16: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
@@ -2700,22 +2787,24 @@ var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	21, // 28: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
 	26, // 29: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
 	24, // 30: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
-	31, // 31: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
-	33, // 32: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
-	35, // 33: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
-	2,  // 34: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
-	4,  // 35: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
-	12, // 36: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
-	18, // 37: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
-	20, // 38: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
-	22, // 39: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
-	27, // 40: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
-	25, // 41: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
-	32, // 42: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
-	34, // 43: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
-	36, // 44: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
+	31, // 31: pathmesh.v1.ConfigService.FoundReplicaGroup:input_type -> pathmesh.v1.FoundReplicaGroupRequest
+	33, // 32: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
+	35, // 33: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
+	37, // 34: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
+	2,  // 35: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
+	4,  // 36: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
+	12, // 37: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
+	18, // 38: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
+	20, // 39: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
+	22, // 40: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
+	27, // 41: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
+	25, // 42: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
+	32, // 43: pathmesh.v1.ConfigService.FoundReplicaGroup:output_type -> pathmesh.v1.FoundReplicaGroupResponse
+	34, // 44: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
+	36, // 45: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
+	38, // 46: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2740,7 +2829,7 @@ func file_pathmesh_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_config_proto_rawDesc), len(file_pathmesh_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

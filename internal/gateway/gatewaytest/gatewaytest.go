@@ -71,7 +71,7 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 		options := gateway.Options{
 			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID), DisableFlowLog: true,
 			Storage: store.NewMemory(), Executor: node, Sender: node, OnFlowEvent: func(event flow.Event) { node.OnFlowEvent(event) },
-			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) },
+			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) }, IsNewMesh: true,
 		}
 		for _, modify := range modifiers {
 			modify(&options)

@@ -64,6 +64,8 @@ type Options struct {
 	Network  Network
 	Peers    Peers
 	Logger   *slog.Logger
+	// IsNewMesh means that an operator has just created Genesis, so the replicas may form their first group without a command.
+	IsNewMesh bool
 	// PrepareVersion is called on the executor with each verified version, before that is stored and applied. It may be nil.
 	PrepareVersion func(next *config.Config)
 	// OnApply is called with each new version, in any State, but not with the one loaded at start.
@@ -84,6 +86,8 @@ type Gossip struct {
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
 	failedVersion   uint64                   // the newest signed version that could not be applied
+	replicaVersion  uint64                   // the last version above the active one that a replica has stated
+	stalledVersion  uint64                   // see SetDiskStalled
 	laggingPeers    map[mesh.SiteID]struct{} // see repeatFailedVersion
 	lostVersion     uint64
 	announcement    announcement
@@ -135,7 +139,7 @@ func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uin
 	if g.canRelyOnPushes(site, version) {
 		g.neighbors.upstreamProbeTime = now
 	}
-	if max(version, g.current.config.Version) < g.failedVersion && slices.Contains(g.current.config.HomeRelays(site), g.options.Site) {
+	if max(version, g.current.config.Version) < g.getFailedVersion() && slices.Contains(g.current.config.HomeRelays(site), g.options.Site) {
 		g.laggingPeers[site] = struct{}{}
 	}
 	g.queryReturningReplica(now, site)

@@ -46,6 +46,9 @@ func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint
 	if version <= g.current.config.Version || g.upgradeError != nil {
 		return
 	}
+	if g.current.config.IsReplica(site) {
+		g.replicaVersion = version
+	}
 	g.announcement.record(now, site, version)
 	if g.canReplaceCandidate(now, site) {
 		g.pull.candidate, g.pull.candidateVersion = site, version

@@ -30,6 +30,23 @@ func (g *Gossip) pushFailedVersion(now mesh.Time, version uint64) {
 		return
 	}
 	g.failedVersion = version
+	g.announceVersion(now, version)
+}
+
+// SetDiskStalled tells whether a write hangs. No update is even verified meanwhile, so until the write
+// ends, a later version that a replica has stated counts as one that this gateway could not apply.
+func (g *Gossip) SetDiskStalled(now mesh.Time, isStalled bool) {
+	if !isStalled {
+		g.stalledVersion = 0
+	} else if g.replicaVersion > max(g.current.config.Version, g.getFailedVersion()) {
+		g.stalledVersion = g.replicaVersion
+		g.announceVersion(now, g.stalledVersion)
+	}
+}
+
+func (g *Gossip) getFailedVersion() uint64 { return max(g.failedVersion, g.stalledVersion) }
+
+func (g *Gossip) announceVersion(now mesh.Time, version uint64) {
 	message := wire.EncodeConfigMessage(&wire.VersionReport{Version: version})
 	for _, site := range g.listPushTargets(now) {
 		g.options.Network.SendReliable(now, site, message)
@@ -39,7 +56,7 @@ func (g *Gossip) pushFailedVersion(now mesh.Time, version uint64) {
 // repeatFailedVersion announces the failed version to the peers whose probes have stated an older one since the last call.
 func (g *Gossip) repeatFailedVersion(now mesh.Time) {
 	for _, site := range slices.Sorted(maps.Keys(g.laggingPeers)) {
-		g.sendReport(now, site, &wire.VersionReport{Version: g.failedVersion})
+		g.sendReport(now, site, &wire.VersionReport{Version: g.getFailedVersion()})
 	}
 	clear(g.laggingPeers)
 }

@@ -48,7 +48,7 @@ func (s *servedUpdates) cancelObsolete(site mesh.SiteID, version uint64) {
 func (g *Gossip) serveUpdate(now mesh.Time, site mesh.SiteID, baseVersion uint64) {
 	switch served, isServed := g.served.bySite[site]; {
 	case baseVersion >= g.current.config.Version:
-		if baseVersion < g.failedVersion {
+		if baseVersion < g.getFailedVersion() {
 			g.sendNotice(now, site, 0)
 		}
 		return

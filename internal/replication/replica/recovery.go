@@ -200,10 +200,8 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
-	// One replica that has heard a new site passes, and then no longer counts as lost. See prepareFirstGroup.
-	case !group.hasFormerMember() && group.countLostLogs() == wire.ReplicaCount && r.versions.MayBeIsolated():
-		return "all five logs are empty, and no other gateway has confirmed that the mesh is new: " +
-			"start or reconnect one, or, if no version after the first exists, run `pathmesh replica restore`"
+	case !group.hasFormerMember():
+		return r.describeUnprovenFounding(group)
 	case bestIndex == r.index && group.hasFormerMember() && group.countLostLogs() >= wire.ReplicaQuorum: // they may have held any version
 		return fmt.Sprintf("%d data directories are empty, corrupt or copies, and later versions than %d may exist: run `pathmesh replica restore`",
 			group.countLostLogs(), best.LogVersion)

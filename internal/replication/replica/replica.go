@@ -70,6 +70,7 @@ type Replica struct {
 	laterVersion     evidenceCache
 	waitingRestores  []waitingRestore
 	restore          *restoreRequest
+	foundingPermit   foundingPermit
 	hasVoidedJoin    bool // see voidJoin
 }
 
@@ -80,6 +81,9 @@ func New(options gossip.Options, versions Versions, disk *store.Monitor) *Replic
 	r := &Replica{
 		options: options, versions: versions, disk: disk, signingKey: options.Key.SigningKey(), publicKey: options.Key.Public(),
 		sites: sites, index: slices.Index(sites, options.Site),
+	}
+	if options.IsNewMesh {
+		r.foundingPermit = permitByGenesis
 	}
 	r.confirmations.startTimes = map[uint64]mesh.Time{}
 	r.signatures.byVersion = map[uint64]*signatureSet{}
@@ -143,6 +147,7 @@ func (r *Replica) Advance(now mesh.Time) {
 	r.advanceConfirmations(now)
 	r.advanceReads(now)
 	if r.member != nil {
+		r.foundingPermit = permitNone
 		r.member.advance(now)
 	}
 	r.startWaitingRestores(now)

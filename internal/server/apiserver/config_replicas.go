@@ -70,6 +70,18 @@ func encodeReplicaStatuses(current *config.Config, statuses []replication.Replic
 	return messages
 }
 
+func (s *configService) FoundReplicaGroup(
+	ctx context.Context, _ *pathmeshv1.FoundReplicaGroupRequest,
+) (*pathmeshv1.FoundReplicaGroupResponse, error) {
+	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.FoundReplicaGroupResponse, error)) {
+		hasGroup, err := g.ConfigPlane().FoundGroup(now)
+		if err != nil {
+			err = connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+		complete(&pathmeshv1.FoundReplicaGroupResponse{HasGroup: hasGroup}, err)
+	})
+}
+
 func (s *configService) VouchForReplica(
 	ctx context.Context, _ *pathmeshv1.VouchForReplicaRequest,
 ) (*pathmeshv1.VouchForReplicaResponse, error) {

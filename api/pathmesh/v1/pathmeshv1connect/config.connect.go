@@ -56,6 +56,9 @@ const (
 	// ConfigServiceGetLocalStateProcedure is the fully-qualified name of the ConfigService's
 	// GetLocalState RPC.
 	ConfigServiceGetLocalStateProcedure = "/pathmesh.v1.ConfigService/GetLocalState"
+	// ConfigServiceFoundReplicaGroupProcedure is the fully-qualified name of the ConfigService's
+	// FoundReplicaGroup RPC.
+	ConfigServiceFoundReplicaGroupProcedure = "/pathmesh.v1.ConfigService/FoundReplicaGroup"
 	// ConfigServiceVouchForReplicaProcedure is the fully-qualified name of the ConfigService's
 	// VouchForReplica RPC.
 	ConfigServiceVouchForReplicaProcedure = "/pathmesh.v1.ConfigService/VouchForReplica"
@@ -87,6 +90,8 @@ type ConfigServiceClient interface {
 	GetReplicationStatus(context.Context, *v1.GetReplicationStatusRequest) (*v1.GetReplicationStatusResponse, error)
 	// Returns this gateway's own state without contacting any other.
 	GetLocalState(context.Context, *v1.GetLocalStateRequest) (*v1.GetLocalStateResponse, error)
+	// Declares that no edit was ever made, so that five empty replicas may form their first group.
+	FoundReplicaGroup(context.Context, *v1.FoundReplicaGroupRequest) (*v1.FoundReplicaGroupResponse, error)
 	// Declares that this replica's disk has lost no write, so that the replica may vote without proof.
 	VouchForReplica(context.Context, *v1.VouchForReplicaRequest) (*v1.VouchForReplicaResponse, error)
 	// Restarts the replica group from the newest signed version that this replica can reach.
@@ -155,6 +160,12 @@ func NewConfigServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(configServiceMethods.ByName("GetLocalState")),
 			connect.WithClientOptions(opts...),
 		),
+		foundReplicaGroup: connect.NewClient[v1.FoundReplicaGroupRequest, v1.FoundReplicaGroupResponse](
+			httpClient,
+			baseURL+ConfigServiceFoundReplicaGroupProcedure,
+			connect.WithSchema(configServiceMethods.ByName("FoundReplicaGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		vouchForReplica: connect.NewClient[v1.VouchForReplicaRequest, v1.VouchForReplicaResponse](
 			httpClient,
 			baseURL+ConfigServiceVouchForReplicaProcedure,
@@ -186,6 +197,7 @@ type configServiceClient struct {
 	listHistory          *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
 	getReplicationStatus *connect.Client[v1.GetReplicationStatusRequest, v1.GetReplicationStatusResponse]
 	getLocalState        *connect.Client[v1.GetLocalStateRequest, v1.GetLocalStateResponse]
+	foundReplicaGroup    *connect.Client[v1.FoundReplicaGroupRequest, v1.FoundReplicaGroupResponse]
 	vouchForReplica      *connect.Client[v1.VouchForReplicaRequest, v1.VouchForReplicaResponse]
 	restoreReplicas      *connect.Client[v1.RestoreReplicasRequest, v1.RestoreReplicasResponse]
 	acceptLocalVersion   *connect.Client[v1.AcceptLocalVersionRequest, v1.AcceptLocalVersionResponse]
@@ -263,6 +275,15 @@ func (c *configServiceClient) GetLocalState(ctx context.Context, req *v1.GetLoca
 	return nil, err
 }
 
+// FoundReplicaGroup calls pathmesh.v1.ConfigService.FoundReplicaGroup.
+func (c *configServiceClient) FoundReplicaGroup(ctx context.Context, req *v1.FoundReplicaGroupRequest) (*v1.FoundReplicaGroupResponse, error) {
+	response, err := c.foundReplicaGroup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // VouchForReplica calls pathmesh.v1.ConfigService.VouchForReplica.
 func (c *configServiceClient) VouchForReplica(ctx context.Context, req *v1.VouchForReplicaRequest) (*v1.VouchForReplicaResponse, error) {
 	response, err := c.vouchForReplica.CallUnary(ctx, connect.NewRequest(req))
@@ -310,6 +331,8 @@ type ConfigServiceHandler interface {
 	GetReplicationStatus(context.Context, *v1.GetReplicationStatusRequest) (*v1.GetReplicationStatusResponse, error)
 	// Returns this gateway's own state without contacting any other.
 	GetLocalState(context.Context, *v1.GetLocalStateRequest) (*v1.GetLocalStateResponse, error)
+	// Declares that no edit was ever made, so that five empty replicas may form their first group.
+	FoundReplicaGroup(context.Context, *v1.FoundReplicaGroupRequest) (*v1.FoundReplicaGroupResponse, error)
 	// Declares that this replica's disk has lost no write, so that the replica may vote without proof.
 	VouchForReplica(context.Context, *v1.VouchForReplicaRequest) (*v1.VouchForReplicaResponse, error)
 	// Restarts the replica group from the newest signed version that this replica can reach.
@@ -374,6 +397,12 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(configServiceMethods.ByName("GetLocalState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	configServiceFoundReplicaGroupHandler := connect.NewUnaryHandlerSimple(
+		ConfigServiceFoundReplicaGroupProcedure,
+		svc.FoundReplicaGroup,
+		connect.WithSchema(configServiceMethods.ByName("FoundReplicaGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	configServiceVouchForReplicaHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceVouchForReplicaProcedure,
 		svc.VouchForReplica,
@@ -410,6 +439,8 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 			configServiceGetReplicationStatusHandler.ServeHTTP(w, r)
 		case ConfigServiceGetLocalStateProcedure:
 			configServiceGetLocalStateHandler.ServeHTTP(w, r)
+		case ConfigServiceFoundReplicaGroupProcedure:
+			configServiceFoundReplicaGroupHandler.ServeHTTP(w, r)
 		case ConfigServiceVouchForReplicaProcedure:
 			configServiceVouchForReplicaHandler.ServeHTTP(w, r)
 		case ConfigServiceRestoreReplicasProcedure:
@@ -455,6 +486,10 @@ func (UnimplementedConfigServiceHandler) GetReplicationStatus(context.Context, *
 
 func (UnimplementedConfigServiceHandler) GetLocalState(context.Context, *v1.GetLocalStateRequest) (*v1.GetLocalStateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.ConfigService.GetLocalState is not implemented"))
+}
+
+func (UnimplementedConfigServiceHandler) FoundReplicaGroup(context.Context, *v1.FoundReplicaGroupRequest) (*v1.FoundReplicaGroupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.ConfigService.FoundReplicaGroup is not implemented"))
 }
 
 func (UnimplementedConfigServiceHandler) VouchForReplica(context.Context, *v1.VouchForReplicaRequest) (*v1.VouchForReplicaResponse, error) {

@@ -59,6 +59,7 @@ type testMesh struct {
 	tb             testing.TB
 	program        string
 	directory      string
+	featureLevel   config.FeatureLevel // of the genesis file
 	underlay       *namespace
 	sites          []*testSite // by ID
 	client, server *testSite
@@ -105,6 +106,13 @@ func (m *testMesh) startDaemons() {
 	for _, site := range m.sites[1:] {
 		m.startDaemon(site)
 	}
+	// A genesis file of an earlier feature level does not state that the mesh is new.
+	if first := m.sites[1]; first.program == "" && m.featureLevel < config.MaxFeatureLevel {
+		waitUntil(m.tb, "the founding command", func() bool {
+			_, isSuccess := m.tryCommand(first, "replica found")
+			return isSuccess
+		})
+	}
 	m.waitForPing(m.client.host, serverIPv4)
 }
 
@@ -114,7 +122,8 @@ func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
 		options.editInventory(&inventory)
 	}
 	voiceMatch := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}
-	genesis, err := config.NewGenesisAtLevel(cmp.Or(options.featureLevel, config.FeatureLevel(*featureLevel)), inventory,
+	m.featureLevel = cmp.Or(options.featureLevel, config.FeatureLevel(*featureLevel))
+	genesis, err := config.NewGenesisAtLevel(m.featureLevel, inventory,
 		append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
 	if err == nil {
 		err = cmp.Or(config.WriteGenesisFile(filepath.Join(m.directory, "genesis.bin"), genesis),
