@@ -21,8 +21,8 @@ func newSiteImportCommand(options *globalOptions) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Add the sites in a CSV file",
 		Long: `Add the sites in a CSV file. It has one row per uplink, with the columns site, region, public_key,
-carrier and capacity, and optionally relay, prefixes, uplink, download_capacity,
-metered, nat and endpoint.
+carrier and capacity, and optionally relay, prefixes, permitted_prefixes, route_preference,
+route_preference_by_region.REGION, uplink, download_capacity, metered, nat and endpoint.
 
 The whole file is validated first. A large file is then committed as several edits. If one of
 them fails, run the command again: it skips the sites that are already in the inventory.`,

@@ -185,7 +185,7 @@ func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
 	}
 	if t.inventory != nil {
 		if next.inventory, err = t.inventory.build(); err == nil {
-			err = cmp.Or(next.checkPlannedSiteLevel(), t.trackRemovedPrefixes(next))
+			err = cmp.Or(next.checkPlannedSiteLevel(), next.checkSharedPrefixes(t.base.inventory), t.trackRemovedPrefixes(next))
 		}
 	}
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {

@@ -44,7 +44,7 @@ func (b *inventoryBuilder) build() (*inventory, error) {
 		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result",
 			changedKeyCount)
 	}
-	return b.inventory, b.finalize()
+	return b.inventory, b.finalize(b.base)
 }
 
 // putByID stores entry under id, which is an existing ID or the next one.
@@ -139,6 +139,7 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 	site := &Site{
 		ID: b.MaxSiteID() + 1, Name: spec.Name, RegionID: RegionID(regionID), Region: b.regions[regionID-1],
 		Relay: spec.Relay, PublicKey: spec.PublicKey, Prefixes: spec.Prefixes,
+		SiteRouting: SiteRouting{spec.PermittedPrefixes, spec.RoutePreference, spec.RoutePreferenceByRegion},
 	}
 	if site.Uplinks, err = b.resolveUplinks(spec.Uplinks); err != nil {
 		return err

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"net/netip"
 	"slices"
-
-	"github.com/gaissmai/bart"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
@@ -23,14 +20,15 @@ const (
 	maxInventorySize = MaxSnapshotSize - 2*policy.MaxEncodedSetSize
 )
 
-// finalize checks the invariants that span entries and builds the derived fields.
+// finalize checks the invariants that span entries and builds the derived fields, the routes from those of base.
 // The path of an error is that of the entry in the InventorySpec of version 1.
-func (v *inventory) finalize() error {
+func (v *inventory) finalize(base *inventory) error {
 	if err := v.updateInventoryDigest(); err != nil {
 		return err
 	}
 	v.indexSites()
-	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(), v.buildRoutes())
+	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(),
+		v.checkPreferenceRegions(), v.updateRoutes(base))
 }
 
 func (v *inventory) updateInventoryDigest() error {
@@ -134,47 +132,4 @@ func (v *inventory) checkRevokedKeys() error {
 		}
 	}
 	return nil
-}
-
-// newPrefixTable returns a table with prefixes, each without a destination.
-func newPrefixTable(prefixes []netip.Prefix) routeTable {
-	table := &bart.Table[mesh.Destination]{}
-	for _, prefix := range prefixes {
-		table.Insert(prefix, mesh.Destination{})
-	}
-	return table
-}
-
-func (v *inventory) buildRoutes() error {
-	v.routes = newPrefixTable(nil)
-	for site := range v.Sites() {
-		if err := v.addRoutes(site.Prefixes, mesh.Destination{Site: site.ID}); err != nil {
-			return yamlfile.PrefixPath(formatEntryPath("sites", site.ID), err)
-		}
-	}
-	for service := range v.Services() {
-		if err := v.addRoutes(service.Prefixes, mesh.Destination{Service: service.ID}); err != nil {
-			return yamlfile.PrefixPath(formatEntryPath("services", service.ID), err)
-		}
-	}
-	return nil
-}
-
-func (v *inventory) addRoutes(prefixes []netip.Prefix, destination mesh.Destination) error {
-	for index, prefix := range prefixes {
-		if owner, exists := v.routes.Get(prefix); exists {
-			return yamlfile.Errorf(yamlfile.IndexPath("prefixes", index), "prefix %v is assigned to both %s and %s",
-				prefix, v.DescribeDestination(owner), v.DescribeDestination(destination))
-		}
-		v.routes.Insert(prefix, destination)
-	}
-	return nil
-}
-
-// DescribeDestination returns the kind and the name of an existing destination, for messages.
-func (v *inventory) DescribeDestination(destination mesh.Destination) string {
-	if destination.Service != 0 {
-		return fmt.Sprintf("service %q", v.Service(destination.Service).Name)
-	}
-	return fmt.Sprintf("site %q", v.Site(destination.Site).Name)
 }

@@ -21,6 +21,9 @@ func NewGenesisAtLevel(level FeatureLevel, spec InventorySpec, policies []policy
 	if genesis.inventory, err = buildInventory(spec); err != nil {
 		return nil, err
 	}
+	if err := genesis.checkSharedPrefixes(&inventory{}); err != nil {
+		return nil, err
+	}
 	genesis.updateDigest()
 	genesis.MeshID = genesis.digest
 	genesis.updateDigest()
@@ -63,6 +66,6 @@ func createAll[Spec namedSpec](table entryTable[Spec], path string, specs []Spec
 func NewEmpty() *Config {
 	set, _ := policy.NewSet(nil) // the built-in policy is valid
 	empty := &Config{Policies: set, inventory: &inventory{}}
-	_ = empty.buildRoutes() // fails only for a duplicate prefix
+	_ = empty.updateRoutes(&inventory{}) // fails only for a duplicate prefix
 	return empty
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/config/routetrie"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -28,22 +29,12 @@ type inventory struct {
 	removedPrefixes, releasedPrefixes []netip.Prefix
 
 	// finalize derives the remaining fields.
-	relays          []mesh.SiteID
-	sitesByName     siteIndex
-	sitesByKey      siteIndex
-	routes          routeTable
-	inventoryDigest Digest
-}
-
-// routeTable is a *bart.Table. With a field of that type, every package that imports this
-// one would compile all of its generic methods again; see journal/build-time.md.
-type routeTable interface {
-	Insert(netip.Prefix, mesh.Destination)
-	Get(netip.Prefix) (mesh.Destination, bool)
-	Lookup(netip.Addr) (mesh.Destination, bool)
-	LookupPrefixLPM(netip.Prefix) (netip.Prefix, mesh.Destination, bool)
-	Subnets(netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination]
-	AllSorted() iter.Seq2[netip.Prefix, mesh.Destination]
+	relays           []mesh.SiteID
+	sitesByName      siteIndex
+	sitesByKey       siteIndex
+	routes           routetrie.Trie
+	implicitServices ImplicitServices
+	inventoryDigest  Digest
 }
 
 type carrier struct {
@@ -96,8 +87,13 @@ func (v *inventory) SiteCount() int { return len(v.sitesByName) }
 // MaxSiteID returns the highest ID that was ever assigned to a site.
 func (v *inventory) MaxSiteID() mesh.SiteID { return mesh.SiteID(len(v.sites)) }
 
-// Service returns the service with id, or nil.
-func (v *inventory) Service(id mesh.ServiceID) *Service { return getByID(v.services, id) }
+// Service returns the service with id, which may be implicit, or nil.
+func (v *inventory) Service(id mesh.ServiceID) *Service {
+	if id&ImplicitServiceFlag != 0 {
+		return v.implicitServices.Get(id)
+	}
+	return getByID(v.services, id)
+}
 
 // ServiceByName returns the service with name, ignoring case, or nil.
 func (v *inventory) ServiceByName(name string) *Service {
@@ -109,7 +105,7 @@ func (v *inventory) ServiceByName(name string) *Service {
 	return nil
 }
 
-// Services iterates over the services in ID order.
+// Services iterates over the named services in ID order.
 func (v *inventory) Services() iter.Seq[*Service] { return iterateNonNil(v.services) }
 
 // Operators returns the keys that may sign edits.
@@ -176,19 +172,6 @@ func (v *inventory) OwnsAddress(site mesh.SiteID, address netip.Addr) bool {
 		return slices.Contains(v.Service(destination.Service).Sites, site)
 	}
 	return ok && destination.Site == site
-}
-
-// Routes iterates over the prefixes of all sites and services in ascending order.
-func (v *inventory) Routes() iter.Seq2[netip.Prefix, mesh.Destination] { return v.routes.AllSorted() }
-
-// LookupRoute returns the longest prefix of a site or a service that contains all of prefix, which it may equal.
-func (v *inventory) LookupRoute(prefix netip.Prefix) (netip.Prefix, mesh.Destination, bool) {
-	return v.routes.LookupPrefixLPM(prefix)
-}
-
-// RoutesWithin iterates over the routes that prefix contains.
-func (v *inventory) RoutesWithin(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {
-	return v.routes.Subnets(prefix)
 }
 
 // HasSameInventory reports whether other has the same sites, services, carriers and operators.

@@ -2,13 +2,13 @@ package config
 
 import (
 	"fmt"
-	"iter"
 	"maps"
 	"net/netip"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/config/routetrie"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -40,14 +40,27 @@ func CoversPrefix(outer, inner netip.Prefix) bool {
 	return outer.Bits() <= inner.Bits() && outer.Contains(inner.Addr()) && IsDefaultRoute(outer) == IsDefaultRoute(inner)
 }
 
+// addPrefixes returns table with prefixes, each without a destination.
+func addPrefixes(table routetrie.Trie, prefixes []netip.Prefix) routetrie.Trie {
+	return table.Update(func(routes routetrie.Transaction) {
+		for _, prefix := range prefixes {
+			routes.Insert(prefix, mesh.Destination{})
+		}
+	})
+}
+
+func newPrefixTable(prefixes []netip.Prefix) routetrie.Trie {
+	return addPrefixes(routetrie.Trie{}, prefixes)
+}
+
 // isCovered reports whether one prefix of table covers prefix, or several longer ones together.
-func isCovered(table routeTable, prefix netip.Prefix) bool {
+func isCovered(table routetrie.Reader, prefix netip.Prefix) bool {
 	enclosing, _, _ := table.LookupPrefixLPM(prefix)
 	return CoversPrefix(enclosing, prefix) || isSubdivided(table, prefix)
 }
 
 // isSubdivided reports whether each address of prefix is in a prefix of table that is at least as long.
-func isSubdivided(table routeTable, prefix netip.Prefix) bool {
+func isSubdivided(table routetrie.Reader, prefix netip.Prefix) bool {
 	nextAddress := prefix.Addr()
 	for subnet := range table.Subnets(prefix) { // in ascending order, an enclosing prefix first
 		if subnet.Addr() != nextAddress {
@@ -93,30 +106,14 @@ func (v *inventory) RemovedPrefixes() []netip.Prefix { return v.removedPrefixes 
 // IsSubdivided reports whether each address of prefix has a route that is at least as long.
 func (v *inventory) IsSubdivided(prefix netip.Prefix) bool { return isSubdivided(v.routes, prefix) }
 
-// RoutesAbsentFrom iterates over the routes whose prefix is no route of other.
-func (v *inventory) RoutesAbsentFrom(other *Config) iter.Seq2[netip.Prefix, mesh.Destination] {
-	return func(yield func(netip.Prefix, mesh.Destination) bool) {
-		for prefix, destination := range v.Routes() {
-			if _, exists := other.routes.Get(prefix); !exists && !yield(prefix, destination) {
-				return
-			}
-		}
-	}
-}
-
 // MergeRemovedPrefixes returns RemovedPrefixes and those of formerPrefixes, which a gateway guarded under other versions,
 // that v does not account for, without the absorbed ones. Unless appliesReleases is set, that includes the released ones.
 func (v *inventory) MergeRemovedPrefixes(formerPrefixes []netip.Prefix, appliesReleases bool) []netip.Prefix {
 	merged := slices.DeleteFunc(slices.Clone(formerPrefixes), func(prefix netip.Prefix) bool { return isCovered(v.routes, prefix) })
 	if len(merged) > 0 {
-		known := newPrefixTable(v.removedPrefixes)
-		for prefix, destination := range v.Routes() {
-			known.Insert(prefix, destination)
-		}
+		known := addPrefixes(v.routes, v.removedPrefixes)
 		if appliesReleases {
-			for _, prefix := range v.releasedPrefixes {
-				known.Insert(prefix, mesh.Destination{})
-			}
+			known = addPrefixes(known, v.releasedPrefixes)
 		}
 		merged = slices.DeleteFunc(merged, func(prefix netip.Prefix) bool { return isCovered(known, prefix) })
 	}

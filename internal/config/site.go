@@ -35,6 +35,7 @@ type Site struct {
 	// version: removing one leaves a vacant element, and the slice never shrinks.
 	Uplinks  []Uplink
 	Prefixes []netip.Prefix
+	SiteRouting
 
 	removedUplinkNames *[mesh.MaxUplinks]string // by vacant index; nil if there are none
 }
@@ -110,7 +111,7 @@ func (s *Site) validate() error {
 			return yamlfile.PrefixPath(yamlfile.IndexPath("uplinks", index), err)
 		}
 	}
-	return cmp.Or(checkUplinkCount(uplinkCount), policy.ValidatePrefixes("prefixes", s.Prefixes))
+	return cmp.Or(checkUplinkCount(uplinkCount), policy.ValidatePrefixes("prefixes", s.Prefixes), s.SiteRouting.validate())
 }
 
 func checkUplinkCount(count int) error {

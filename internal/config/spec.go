@@ -1,6 +1,7 @@
 package config
 
 import (
+	"maps"
 	"net/netip"
 	"time"
 
@@ -32,7 +33,12 @@ type SiteSpec struct {
 	Relay     bool           `json:"relay,omitempty"`
 	PublicKey PublicKey      `json:"public_key,omitzero"` // zero for a planned site
 	Prefixes  []netip.Prefix `json:"prefixes,omitempty"`
-	Uplinks   []UplinkSpec   `json:"uplinks"`
+	// See SiteRouting.
+	PermittedPrefixes       []netip.Prefix             `json:"permitted_prefixes,omitempty" level:"5"`
+	RoutePreference         RoutePreference            `json:"route_preference,omitempty" level:"5"`
+	RoutePreferenceByRegion map[string]RoutePreference `json:"route_preference_by_region,omitempty" level:"5"`
+
+	Uplinks []UplinkSpec `json:"uplinks"`
 }
 
 // UplinkSpec is the file form of an Uplink.
@@ -72,7 +78,11 @@ type OperatorSpec struct {
 
 // ExportSite returns the file form of site.
 func (v *inventory) ExportSite(site *Site) SiteSpec {
-	spec := SiteSpec{Name: site.Name, Region: site.Region, Relay: site.Relay, PublicKey: site.PublicKey, Prefixes: site.Prefixes}
+	spec := SiteSpec{
+		Name: site.Name, Region: site.Region, Relay: site.Relay, PublicKey: site.PublicKey, Prefixes: site.Prefixes,
+		PermittedPrefixes: site.PermittedPrefixes, RoutePreference: site.RoutePreference,
+		RoutePreferenceByRegion: maps.Clone(site.RoutePreferenceByRegion), // fields.Apply modifies a map in place
+	}
 	for _, uplink := range site.Uplinks {
 		if !uplink.IsVacant() {
 			spec.Uplinks = append(spec.Uplinks, UplinkSpec{

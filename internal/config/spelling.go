@@ -2,6 +2,7 @@ package config
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -118,6 +119,10 @@ func (s *Speller) RespellOperation(operation Operation) Operation {
 		if operation.Kind == KindPolicy {
 			continue
 		}
+		if name, region, _ := strings.Cut(change.Path, "."); strings.EqualFold(name, "route_preference_by_region") && region != "" {
+			change.Path = name + "." + s.RespellName(namespaceRegion, region)
+			continue
+		}
 		segments := strings.Split(change.Path, ".")
 		if len(segments) > 1 {
 			segments[1] = s.RespellName(namespaceUplink, segments[1])
@@ -150,6 +155,10 @@ func (s *Speller) RespellInventory(spec *InventorySpec) {
 		site := &spec.Sites[index]
 		respell(KindSite, &site.Name)
 		respell(namespaceRegion, &site.Region)
+		for region, preference := range maps.Clone(site.RoutePreferenceByRegion) {
+			delete(site.RoutePreferenceByRegion, region)
+			site.RoutePreferenceByRegion[s.RespellName(namespaceRegion, region)] = preference
+		}
 		for uplinkIndex := range site.Uplinks {
 			respell(namespaceUplink, &site.Uplinks[uplinkIndex].Name)
 			respell(KindCarrier, &site.Uplinks[uplinkIndex].Carrier)

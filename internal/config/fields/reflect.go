@@ -4,7 +4,6 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -38,9 +37,8 @@ func appendValue(list []Field, path string, value reflect.Value) []Field {
 	case isRecord(value.Type()):
 		return appendMembers(list, path+".", value)
 	case value.Kind() == reflect.Map:
-		entries, _ := reflect.TypeAssert[map[string]string](value)
-		for _, key := range slices.Sorted(maps.Keys(entries)) {
-			list = append(list, Field{Path: path + "." + key, Value: entries[key]})
+		for _, key := range listSortedKeys(value) {
+			list = append(list, Field{Path: path + "." + key.String(), Value: fmt.Sprint(value.MapIndex(key))})
 		}
 		return list
 	case value.Kind() == reflect.Slice && isRecord(value.Type().Elem()):
@@ -129,18 +127,34 @@ func applyToRecord(target reflect.Value, subpath string, change Field) error {
 	return fmt.Errorf("unknown field %q, expected one of: %s", key, strings.Join(validKeys, ", "))
 }
 
-func applyToMap(target reflect.Value, key string, change Field) error {
-	entries, _ := reflect.TypeAssert[map[string]string](target)
-	switch {
-	case key == "":
+func listSortedKeys(entries reflect.Value) []reflect.Value {
+	return slices.SortedFunc(entries.Seq(), func(a, b reflect.Value) int { return strings.Compare(a.String(), b.String()) })
+}
+
+// applyToMap changes one entry of a map with string keys. A map of strings holds free text, whose
+// keys are case-sensitive. The keys of any other map are names, which are not.
+func applyToMap(target reflect.Value, keyText string, change Field) error {
+	if keyText == "" {
 		return fmt.Errorf("key is missing, expected %s.KEY=VALUE", change.Path)
-	case change.Absent:
-		delete(entries, key)
-	case entries == nil:
-		target.Set(reflect.ValueOf(map[string]string{key: change.Value}))
-	default:
-		entries[key] = change.Value
 	}
+	key, element := reflect.ValueOf(keyText), reflect.New(target.Type().Elem()).Elem()
+	if element.Kind() != reflect.String {
+		keys := listSortedKeys(target)
+		if index := slices.IndexFunc(keys, func(other reflect.Value) bool { return strings.EqualFold(other.String(), keyText) }); index >= 0 {
+			key = keys[index]
+		}
+	}
+	if change.Absent {
+		target.SetMapIndex(key, reflect.Value{})
+		return nil
+	}
+	if err := yamlfile.ParseScalar(change.Value, element); err != nil {
+		return err
+	}
+	if target.IsNil() {
+		target.Set(reflect.MakeMap(target.Type()))
+	}
+	target.SetMapIndex(key, element)
 	return nil
 }
 

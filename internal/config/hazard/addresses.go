@@ -16,6 +16,7 @@ const minSummarizedCount = 2
 func (d *detector) detectAddressTakeovers() {
 	for _, site := range d.changedSites {
 		d.checkNewRoutes(site.Prefixes, mesh.Destination{Site: site.ID})
+		d.checkPermittedPrefixes(site)
 	}
 	for service := range d.next.Services() {
 		if service != d.previous.Service(service.ID) {
@@ -26,6 +27,7 @@ func (d *detector) detectAddressTakeovers() {
 
 func (d *detector) checkNewRoutes(prefixes []netip.Prefix, destination mesh.Destination) {
 	for _, prefix := range prefixes {
+		d.checkSharedRoute(prefix, destination.Site)
 		if hasRoute(d.previous, prefix) || prefix.Bits() == 0 {
 			continue
 		}
@@ -33,6 +35,42 @@ func (d *detector) checkNewRoutes(prefixes []netip.Prefix, destination mesh.Dest
 		if isEnclosed && !d.next.KeepsDestination(destination, owner) && !d.isSummaryRoute(enclosing, owner) {
 			d.report(config.HazardAddressTakeover, "%v of %s would take addresses from %v of %s",
 				prefix, d.next.DescribeDestination(destination), enclosing, d.next.DescribeDestination(owner))
+		}
+	}
+}
+
+// checkSharedRoute reports a site that joins the sites of prefix without a sign that this is intended, as by a typing error.
+func (d *detector) checkSharedRoute(prefix netip.Prefix, id mesh.SiteID) {
+	destination, _ := d.next.StaticRoutes().Get(prefix)
+	if id == 0 || destination.Service == 0 || d.next.Site(id).StatesRoutePreference() || d.next.IsHub(id) {
+		return
+	}
+	if former, _ := d.previous.StaticRoutes().Get(prefix); !slices.Contains(d.previous.ListDestinationSites(former), id) {
+		d.report(config.HazardAddressTakeover, "%v would be at %s, of which %q states no route_preference",
+			prefix, d.next.DescribeDestination(destination), d.next.Site(id).Name)
+	}
+}
+
+// checkPermittedPrefixes reports each new range within which site could announce a part of another destination's prefix.
+func (d *detector) checkPermittedPrefixes(site *config.Site) {
+	for _, permitted := range site.PermittedPrefixes {
+		if former := d.previous.Site(site.ID); former != nil && former.PermitsRoute(permitted) || config.IsDefaultRoute(permitted) {
+			continue
+		}
+		isForeign := func(owner mesh.Destination) bool {
+			return !slices.Contains(d.next.ListDestinationSites(owner), site.ID)
+		}
+		prefix, owner, isTaken := d.next.LookupRoute(permitted)
+		isTaken = isTaken && isForeign(owner) && (prefix == permitted || !d.isSummaryRoute(prefix, owner))
+		for within, withinOwner := range d.next.RoutesWithin(permitted) {
+			if isForeign(withinOwner) {
+				prefix, owner, isTaken = within, withinOwner, true
+				break
+			}
+		}
+		if isTaken {
+			d.report(config.HazardAddressTakeover, "the permitted prefix %v would let site %q take addresses from %v of %s",
+				permitted, site.Name, prefix, d.next.DescribeDestination(owner))
 		}
 	}
 }

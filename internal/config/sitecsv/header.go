@@ -22,6 +22,7 @@ const (
 var fieldsByTitle = map[string]string{
 	"site": fieldSite, "name": fieldSite, "sitename": fieldSite, "region": "region", "relay": "relay",
 	"publickey": "public_key", "prefix": "prefixes", "prefixes": "prefixes",
+	"permittedprefix": "permitted_prefixes", "permittedprefixes": "permitted_prefixes", "routepreference": "route_preference",
 	"uplink": fieldUplink, "uplinkname": fieldUplink, "carrier": "carrier", "capacity": "capacity",
 	"downloadcapacity": "download_capacity", "metered": "metered", "nat": "nat", "endpoint": "endpoint",
 	"note": fieldIgnored, "notes": fieldIgnored, "comment": fieldIgnored, "comments": fieldIgnored,
@@ -50,6 +51,9 @@ func parseColumn(title string) column {
 	compact := titleSeparators.Replace(title)
 	if compact == "" || compact[0] == '#' {
 		return column{title: title, field: fieldIgnored}
+	}
+	if name, region, _ := strings.Cut(title, "."); strings.EqualFold(titleSeparators.Replace(name), "routepreferencebyregion") {
+		return column{title: title, field: "route_preference_by_region." + strings.ToLower(strings.TrimSpace(region))}
 	}
 	match := titlePattern.FindStringSubmatch(compact)
 	if match == nil {
@@ -87,7 +91,8 @@ func parseHeader(titles []string) ([]column, error) {
 		isSame := func(other column) bool { return other.field == parsed.field && other.uplinkIndex == parsed.uplinkIndex }
 		if parsed.field == "" {
 			return nil, fmt.Errorf(
-				"unknown column %q, expected site, region, public_key, relay, prefixes, %s or notes; start a title with # to ignore its column",
+				"unknown column %q, expected site, region, public_key, relay, prefixes, permitted_prefixes, route_preference, "+
+					"route_preference_by_region.REGION, %s or notes; start a title with # to ignore its column",
 				title, strings.Join(uplinkFields, ", "))
 		}
 		if parsed.field != fieldIgnored && slices.ContainsFunc(columns[:index], isSame) {
@@ -106,7 +111,7 @@ func parseHeader(titles []string) ([]column, error) {
 // parseCell converts a cell to the text form of its field.
 func (c column) parseCell(cell string) fields.Field {
 	switch {
-	case c.field == "prefixes":
+	case c.field == "prefixes" || c.field == "permitted_prefixes":
 		isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
 		cell = strings.Join(strings.FieldsFunc(cell, isSeparator), ",")
 	case strings.Trim(cell, "0123456789") == "": // "1.000" is ambiguous between locales, so it gets no unit and is rejected

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -116,11 +117,14 @@ func (p *parser) selectSite(name string) (*Site, error) {
 func (s *Site) mergeFields(changes []fields.Field) error {
 	for _, change := range changes {
 		previous := s.SiteSpec
+		s.RoutePreferenceByRegion = maps.Clone(s.RoutePreferenceByRegion) // Apply modifies a map in place.
 		if err := fields.Apply(&s.SiteSpec, []fields.Field{change}); err != nil {
 			return err
 		}
 		isUnchanged := strings.EqualFold(s.Region, previous.Region) && s.Relay == previous.Relay &&
-			s.PublicKey == previous.PublicKey && slices.Equal(s.Prefixes, previous.Prefixes)
+			s.PublicKey == previous.PublicKey && slices.Equal(s.Prefixes, previous.Prefixes) &&
+			slices.Equal(s.PermittedPrefixes, previous.PermittedPrefixes) && s.RoutePreference == previous.RoutePreference &&
+			maps.Equal(s.RoutePreferenceByRegion, previous.RoutePreferenceByRegion)
 		switch {
 		case !slices.ContainsFunc(s.Changes, func(other fields.Field) bool { return other.Path == change.Path }):
 			s.Changes = append(s.Changes, change)
