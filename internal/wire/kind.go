@@ -41,7 +41,7 @@ func (t MessageType) Kind() Kind {
 		return KindLegs
 	case ProtocolRate:
 		return KindCongestion
-	case ProtocolFlow:
+	case ProtocolFlow, ProtocolPathGroup:
 		return KindFlow
 	}
 	return KindTransfer
