@@ -65,9 +65,9 @@ func (a auditor) checkEvents(siteIndex int) {
 				expect(checkSLAVerdict, !n.exceedsLatency(event.Path, maxSLALatency))
 			}
 		}
-		if event.Kind == eventMoved && event.Reason == reasonPathFailed {
-			expect(checkFailureVerdict, a.mayHaveFailed(event.PreviousPath, event.Time) ||
-				!event.PreviousSecondPath.isZero() && a.mayHaveFailed(event.PreviousSecondPath, event.Time))
+		if event.Kind == eventMoved && event.Reason == reasonPathFailed && !a.mayHaveFailed(event.PreviousPath, event.Time) &&
+			(event.PreviousSecondPath.isZero() || !a.mayHaveFailed(event.PreviousSecondPath, event.Time)) {
+			a.result.FalseFailureCount++
 		}
 		if event.Kind == eventDecided {
 			a.checkOpen(siteIndex, event, expect)

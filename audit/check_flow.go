@@ -19,6 +19,8 @@ const (
 	// A failover to a slow path may take slowFailoverBase plus 1.5 round trips. Beyond maxDeliveryRoundTrip, a path does not deliver.
 	slowFailoverBase     = 1200 * time.Millisecond
 	maxDeliveryRoundTrip = 2500 * time.Millisecond
+	// The failed path's round trip is added to the limit of a failover if it exceeds maxFastRoundTrip.
+	maxFastRoundTrip = 1100 * time.Millisecond
 	// maxSubtractedPause is the longest pause of the owner that does not restart the count of a failover.
 	maxSubtractedPause = time.Second
 	// minNoticedReturn is the total time for which a site must deliver during an outage before a gateway has to notice it.
@@ -255,7 +257,12 @@ func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, p path, tenu
 	a.expectNever(checkFailover, f.owner, interval{tenure.Start + maxFailoverTime, tenure.End}, func(t time.Duration) bool {
 		return slices.ContainsFunc(a.listDirectPaths(f.owner, int(decision.Path.Remote.Site)), func(alternative path) bool {
 			_, roundTrip := tenureNetwork.narrowPeriod(lookBack(t, maxFailoverTime)).getWorstQuality(alternative)
-			n, ranThroughout := tenureNetwork.subtractPauses(f.owner, lookBack(t, max(maxFailoverTime, slowFailoverBase+roundTrip*3/2)))
+			limit := max(maxFailoverTime, slowFailoverBase+roundTrip*3/2)
+			// The path failed at t - limit at the latest, so a delay that began later hid nothing.
+			if _, failedRoundTrip := tenureNetwork.narrowPeriod(lookBack(t-limit, scanStep)).getWorstQuality(p); failedRoundTrip > maxFastRoundTrip {
+				limit += failedRoundTrip
+			}
+			n, ranThroughout := tenureNetwork.subtractPauses(f.owner, lookBack(t, limit))
 			if !ranThroughout || !tenure.contains(n.period) || !n.isSilent(p) {
 				return false
 			}

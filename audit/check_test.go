@@ -226,6 +226,12 @@ var ruleCases = map[string]ruleCase{
 		b.addEvent(5, eventDecided, mplsPath, 1)
 		b.addEvent(seconds, eventMoved, ispPath, 1)
 	}},
+	"dead path that was slow": {checkFailover, 15.3, 15.4, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addFault(1, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "mpls", Delay: time.Second})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(seconds, eventMoved, ispPath, 1)
+	}},
 	"change of site after a return": {checkServiceAffinity, 11.9, 12.3, func(b recordBuilder, seconds float64) {
 		b.addFault(10, 11, nearIndex, fault{Action: actionPause, Target: targetSites})
 		b.addFault(seconds, 50, nearIndex, fault{Action: actionPause, Target: targetSites})
@@ -261,6 +267,21 @@ func TestChecksFailOnRecordsThatBreakThem(t *testing.T) {
 			if counts := checkRecord(b.record).getTally(testCase.name); counts.CheckCount == 0 || counts.ViolationCount != expectedCount {
 				t.Errorf("%s, value %v: %s gave %+v, expected %d violations", name, value, testCase.name, counts, expectedCount)
 			}
+		}
+	}
+}
+
+func TestMoveOnSuspicionIsCountedAndViolatesOnlyTheDwellTime(t *testing.T) {
+	for seconds, expectedViolationCount := range map[float64]int{40: 0, 39: 1} {
+		b := newRecordBuilder()
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(10, eventMoved, ispPath, 1)
+		move := b.addEvent(seconds, eventMoved, mplsPath, 1)
+		move.Reason, move.PreviousPath = reasonPathFailed, ispPath
+		result := checkRecord(b.record)
+		if count := result.getTally(checkOwnerDwell).ViolationCount; count != expectedViolationCount || result.FalseFailureCount != 1 {
+			t.Errorf("move at %v s: %d violations of the dwell time and %d false failures, expected %d and 1",
+				seconds, count, result.FalseFailureCount, expectedViolationCount)
 		}
 	}
 }

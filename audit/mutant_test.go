@@ -64,8 +64,6 @@ var mutants = []mutant{
 	{"prefers_slow_paths", "routing/selector/rank.go", "estimate := path.Estimate",
 		"estimate := path.Estimate; if estimate.Mean.LatencyMs > 260 { estimate.Mean, estimate.Upper = policy.Metrics{}, policy.Metrics{} }",
 		[]check{checkSLAVerdict}},
-	{"reports_lower_cost_as_failure", "routing/selector/review.go", "plan.Share = mesh.ReasonLowerCost,", "plan.Share = mesh.ReasonPathFailed,",
-		[]check{checkFailureVerdict}},
 	{"dwells_on_failed_path", "routing/flow/guard.go", " && (!isFailover && !m.isUncheckedDefault() || !m.hasFailed):", ":",
 		[]check{checkFailover}},
 	{"has_no_failover_delay", "config/site.go", "DefaultFailoverDelay = 3", "DefaultFailoverDelay = 0",

@@ -40,7 +40,6 @@ const (
 	checkOpenDeadline     check = "open_deadline"
 	checkProbeRate        check = "probe_rate"
 	checkSLAVerdict       check = "sla_verdict"
-	checkFailureVerdict   check = "failure_verdict"
 	checkFailover         check = "failover"
 	checkServiceAffinity  check = "service_affinity"
 	checkFlowCleanup      check = "flow_cleanup"
@@ -61,6 +60,8 @@ type result struct {
 	FaultCount     int     `json:"fault_count"`
 	ViolationCount int     `json:"violation_count"`
 	UndecidedCount int     `json:"undecided_count"`
+	// FalseFailureCount moves had the reason path_failed, although no fault affected the flow's paths. Outside the dwell time, P5 permits that.
+	FalseFailureCount int `json:"false_failure_count"`
 	// IsConclusive is false if any check is undecided.
 	IsConclusive bool `json:"conclusive"`
 	// MeanPeerCount is the number of sites with which the mean branch had a flow.
@@ -185,6 +186,7 @@ func (r *result) String() string {
 	fmt.Fprintf(&text,
 		"seed %d: %d gateways, %.0f peers per branch, %d faults; the host stalled for %.1f%% of the time, and the mean gateway for %.1f%%\n",
 		r.Seed, r.GatewayCount, r.MeanPeerCount, r.FaultCount, r.HostStallPercent, r.GatewayStallPercent)
+	fmt.Fprintf(&text, "%d failovers left a path without a fault\n", r.FalseFailureCount)
 	for _, name := range slices.Sorted(maps.Keys(r.Checks)) {
 		counts := r.Checks[name]
 		fmt.Fprintf(&text, "%-20s %9d checks %6d undecided %6d violations\n",

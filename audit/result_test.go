@@ -59,14 +59,13 @@ func TestResultAccountsForStalls(t *testing.T) {
 
 func TestBacklogIsNoStallOfTheHost(t *testing.T) {
 	l := &lab{bootTime: time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)}
-	for cause, expected := range map[string]tally{"backlog": {ViolationCount: 1}, "late_wakeup": {UndecidedCount: 1}} {
+	for cause, expected := range map[string]int{"backlog": 1, "late_wakeup": 0} {
 		r := buildEarlyMoveRecord()
 		r.Sites[0].Events[0].Reason = reasonPathFailed
 		r.Sites[1].LoggedStalls = l.parseLoggedStalls(
 			[]byte("time=2027-01-08T00:00:49.900Z level=WARN msg=stall seconds=0.15 cause=" + cause + "\n"))
-		counts := checkRecord(r).Checks[checkFailureVerdict]
-		if counts.ViolationCount != expected.ViolationCount || counts.UndecidedCount != expected.UndecidedCount {
-			t.Errorf("cause %s: %+v, expected %+v", cause, counts, expected)
+		if count := checkRecord(r).FalseFailureCount; count != expected {
+			t.Errorf("cause %s: %d false failures, expected %d", cause, count, expected)
 		}
 	}
 }
@@ -94,13 +93,13 @@ func TestIsolatedGatewayMayRefuseOnlyAfterAStall(t *testing.T) {
 }
 
 func TestFailureOfEitherPathExplainsAFailover(t *testing.T) {
-	for secondPath, expectedViolationCount := range map[path]int{{}: 1, ispPath: 0} {
+	for secondPath, expectedCount := range map[path]int{{}: 1, ispPath: 0} {
 		b := newRecordBuilder()
 		b.addFault(49, 60, branchIndex, fault{Action: actionFail, Target: targetUplinks, Carrier: "isp-a"})
 		move := b.addEvent(50, eventMoved, farPath, 1)
 		move.Reason, move.PreviousPath, move.PreviousSecondPath = reasonPathFailed, mplsPath, secondPath
-		if counts := checkRecord(b.record).Checks[checkFailureVerdict]; counts.ViolationCount != expectedViolationCount {
-			t.Errorf("second path %+v: %+v, expected %d violations", secondPath, counts, expectedViolationCount)
+		if count := checkRecord(b.record).FalseFailureCount; count != expectedCount {
+			t.Errorf("second path %+v: %d false failures, expected %d", secondPath, count, expectedCount)
 		}
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// for maxFailoverTime, or for slowFailoverBase plus 1.5 round trips of that path if that is longer.
 	maxFailoverTime  = 3 * time.Second
 	slowFailoverBase = 1200 * time.Millisecond
+	// The failed path's round trip is added to that limit if it exceeds maxFastRoundTrip, because packets in flight hide the failure.
+	maxFastRoundTrip = 1100 * time.Millisecond
 	// maxSubtractedPause is the longest pause of the source that does not restart that count.
 	maxSubtractedPause = time.Second
 )
@@ -47,28 +49,40 @@ func (c *checker) checkTenure(flow *flowLog, path mesh.Path, tenure history.Inte
 	if path == (mesh.Path{}) {
 		return
 	}
-	for _, span := range groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(flow.Source, path), tenure, deliversNothing) {
+	route := groundtruth.NewSymmetricRoute(flow.Source, path)
+	for _, span := range groundtruth.Trace(c.model, route, tenure, deliversNothing) {
 		if !span.Class {
 			continue
 		}
 		c.countCheck(&c.Failover, span.Start)
-		if alternative, period, found := c.findMissedAlternative(flow, path.Site, span.Interval); found {
-			c.addFlowViolation(&c.Failover, period.Start+maxFailoverTime, flow.Source, flow, fmt.Sprintf(
+		allowance := c.computeSlowPathAllowance(route, span.Start)
+		if alternative, period, found := c.findMissedAlternative(flow, path.Site, span.Interval, allowance); found {
+			c.addFlowViolation(&c.Failover, period.Start+maxFailoverTime+allowance, flow.Source, flow, fmt.Sprintf(
 				"stayed on [%s], which delivered nothing from %v, while [%s] delivered for %v from %v",
 				c.model.FormatPath(flow.Source, path), span.Start, c.model.FormatPath(flow.Source, alternative), period.Length(), period.Start))
 		}
 	}
 }
 
-// findMissedAlternative returns a path to site that delivered during outage for longer than a failover to it may take.
-func (c *checker) findMissedAlternative(flow *flowLog, site mesh.SiteID, outage history.Interval) (mesh.Path, history.Interval, bool) {
+// computeSlowPathAllowance returns the round-trip time of route just before it failed at onset, or 0 up to maxFastRoundTrip.
+func (c *checker) computeSlowPathAllowance(route groundtruth.Route, onset time.Duration) time.Duration {
+	if roundTrip := c.model.MeasureRoute(route, onset-1).Latency(); roundTrip > maxFastRoundTrip {
+		return roundTrip
+	}
+	return 0
+}
+
+// findMissedAlternative returns a path to site that delivered during outage for longer than a failover to it may take, plus allowance.
+func (c *checker) findMissedAlternative(
+	flow *flowLog, site mesh.SiteID, outage history.Interval, allowance time.Duration,
+) (mesh.Path, history.Interval, bool) {
 	outage.Start = c.findDecisionStart(flow.Source, outage)
-	if c.measureFailoverTime(flow.Source, outage) <= maxFailoverTime+c.getTolerance() {
+	if c.measureFailoverTime(flow.Source, outage) <= maxFailoverTime+allowance+c.getTolerance() {
 		return mesh.Path{}, history.Interval{}, false
 	}
 	for _, part := range c.listPolicyPeriods(flow, outage) {
 		for alternative, period := range c.listDeliveringPaths(flow, site, part) {
-			elapsedTime := c.measureFailoverTime(flow.Source, period) - c.getTolerance()
+			elapsedTime := c.measureFailoverTime(flow.Source, period) - allowance - c.getTolerance()
 			if elapsedTime > maxFailoverTime &&
 				elapsedTime > slowFailoverBase+c.model.FindMaxLatency(newAlternativeRoute(flow.Source, alternative), period)*3/2 {
 				return alternative, period, true

@@ -28,8 +28,16 @@ func TestFailover(t *testing.T) {
 	}
 	pauseBriefly := withUplinkFailure("{at: 12s, for: 1s, action: pause, sites: {name: east-1}}")
 	delayAlternatives := func(delay string) []string {
-		return withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, direction: out, delay: " + delay + "}")
+		events := []string{failUplink}
+		for _, carrier := range []string{"isp", "lte"} {
+			events = append(events, "{at: 9s, action: degrade, uplinks: {name: east-1, carrier: "+carrier+"}, direction: out, delay: "+delay+"}")
+		}
+		return events
 	}
+	delayFailedPath := func(startTime, delay string) []string {
+		return withUplinkFailure("{at: " + startTime + ", action: degrade, uplinks: {name: east-1, carrier: mpls}, direction: out, delay: " + delay + "}")
+	}
+	delayAllPaths := withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, direction: out, delay: 1970ms}")
 	// Version 2 permits broadband for the policy backup.
 	permitBroadband := []string{"{action: edit, via: east-1, policy: {name: backup, transports: [private, broadband]}}", failUplink}
 	leaveAfterEdit := func(instant float64) func(*fixture.Builder) {
@@ -77,6 +85,12 @@ func TestFailover(t *testing.T) {
 		"only a relay delivers": {
 			[]string{"{at: 10s, action: fail, core: {between: [east, west]}, for: 4s}"}, leaveAt("payment", 14), "dc-north",
 		},
+		"5 s on a path with a round trip of 2 s":     {delayFailedPath("5s", "2s"), leaveAt("payment", 15), ""},
+		"5.1 s on a path with a round trip of 2 s":   {delayFailedPath("5s", "2s"), leaveAt("payment", 15.1), violation},
+		"3.1 s on a path with a round trip of 1 s":   {delayFailedPath("5s", "1s"), leaveAt("payment", 13.1), violation},
+		"3.1 s on a path that slows after its fault": {delayFailedPath("11s", "2s"), leaveAt("payment", 13.1), violation},
+		"6.1 s, both round trips of 2 s":             {delayAllPaths, leaveAt("payment", 16.1), ""},
+		"6.3 s, both round trips of 2 s":             {delayAllPaths, leaveAt("payment", 16.3), violation},
 		"lowest priority": {listEditEvents(failUplink), func(b *fixture.Builder) {
 			b.Scenario.Events[0].Edit.Policy.Priority = new(7)
 			b.AddEdit("a", 0, 0.1, history.EditAcknowledged, 2)
