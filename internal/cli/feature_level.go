@@ -35,21 +35,30 @@ A site with an older release keeps routing, but applies no further version until
 		if err != nil || level == 0 {
 			return fmt.Errorf("LEVEL is %q, expected a number from 1 to 255", arguments[0])
 		}
-		guard, err := e.planPrefixGuard(config.FeatureLevel(level))
+		current, err := e.options.fetchConfig(e.command)
 		if err != nil {
 			return err
 		}
-		return e.submitOperations(slices.Insert(guard, 0, config.NewLevelRaise(config.FeatureLevel(level)))...)
+		guard, err := e.planPrefixGuard(current, config.FeatureLevel(level))
+		if err != nil {
+			return err
+		}
+		if err := e.submitOperations(slices.Insert(guard, 0, config.NewLevelRaise(config.FeatureLevel(level)))...); err != nil {
+			return err
+		}
+		if config.FeatureLevel(level) >= config.LevelAddressSpace {
+			printAddressSpaceProposal(e.command, current)
+		}
+		return nil
 	})
 	return newParentCommand("feature-level", "Show and raise the level that enables a newer release's fields", groupConfigure, status, raise)
 }
 
 // planPrefixGuard returns the operations that list the prefixes which edits removed before a raise to level.
 // A gateway that is installed later could not know them otherwise.
-func (e *editor) planPrefixGuard(level config.FeatureLevel) ([]config.Operation, error) {
-	current, err := e.options.fetchConfig(e.command)
-	if err != nil || !current.StartsListingPrefixes(level) {
-		return nil, err
+func (e *editor) planPrefixGuard(current *config.Config, level config.FeatureLevel) ([]config.Operation, error) {
+	if !current.StartsListingPrefixes(level) {
+		return nil, nil
 	}
 	history, err := fetchHistory(e.command, e.options, &pathmeshv1.ListHistoryRequest{})
 	if err != nil {

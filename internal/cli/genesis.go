@@ -116,7 +116,7 @@ func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, er
 	speller := config.NewSpeller(nil)
 	speller.RespellInventory(&inventory)
 	speller.RespellPolicies(policies)
-	genesis, err := config.NewGenesis(inventory, policies)
+	genesis, err := newGenesisWithAddressSpace(command, inventory, policies)
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		for index, site := range importedSites {
 			if strings.HasPrefix(fieldError.Path, yamlfile.IndexPath("sites", firstImportedIndex+index)) {

@@ -117,7 +117,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
-		newFeatureLevelCommand, newPrefixCommand,
+		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand,
 	} {
 		root.AddCommand(newCommand(options))
 	}

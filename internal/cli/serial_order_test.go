@@ -32,6 +32,7 @@ type modelState struct {
 	// Each round begins with a site, a service and an operator named "old", a removed prefix and an unconfirmed edit.
 	hasOldSite, hasOldService, hasOldOperator, isOperatorReadOnly   bool
 	hasNewSite, hasNewService, hasRemovedPrefix, hasUnconfirmedEdit bool
+	hasUnguardedPrefix                                              bool
 }
 
 func readModelState(version *config.Config) modelState {
@@ -43,6 +44,7 @@ func readModelState(version *config.Config) modelState {
 		hasOldSite: version.SiteByName("old") != nil, hasOldService: version.ServiceByName("old") != nil,
 		hasNewSite: version.SiteByName("new") != nil, hasNewService: version.ServiceByName("new") != nil,
 		hasRemovedPrefix: len(version.RemovedPrefixes()) > 0, hasUnconfirmedEdit: len(version.UnconfirmedEdits()) > 0,
+		hasUnguardedPrefix: len(version.AddressSpace().UnguardedPrefixes) > 0,
 	}
 	for _, operator := range version.Operators() {
 		if operator.Name == "old" {
@@ -106,6 +108,7 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 		newUnconditionalCommand(fmt.Sprint("policy rollback ", base.Version-1), func(state *modelState) {
 			state.order, state.priority, state.capacityMbit, state.failoverSeconds = "abcd", 1, initial.capacityMbit, initial.failoverSeconds
 			state.replicaCapacityMbit, state.hasOldService, state.hasNewSite, state.hasNewService = initial.replicaCapacityMbit, true, false, false
+			state.hasUnguardedPrefix = initial.hasUnguardedPrefix
 		}),
 		newUnconditionalCommand("site import --update "+siteFile, func(state *modelState) { state.capacityMbit = 1000 + unique }),
 		newUnconditionalCommand(fmt.Sprintf("site set site-6 uplinks.isp.capacity=%dMbit", unique),
@@ -129,12 +132,20 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 		newUnconditionalCommand("service delete old", func(state *modelState) { state.hasOldService = false }),
 		newUnconditionalCommand(fmt.Sprintf("replica replace site-5 public_key=%v uplinks.isp.capacity=%dMbit", base.Site(5).PublicKey, 2000+unique),
 			func(state *modelState) { state.replicaCapacityMbit = 2000 + unique }),
-		newUnconditionalCommand("feature-level raise 4", func(state *modelState) {
-			state.featureLevel, state.hasRemovedPrefix = 4, state.hasRemovedPrefix || state.featureLevel < 4 // It lists the earlier removals.
+		newUnconditionalCommand("feature-level raise 5", func(state *modelState) {
+			state.featureLevel, state.hasRemovedPrefix = 5, state.hasRemovedPrefix || state.featureLevel < 4 // It lists the earlier removals.
 		}),
 		{"prefix release " + removedPrefix, func(state *modelState) bool {
 			state.hasRemovedPrefix = false
-			return state.featureLevel == 4
+			return state.featureLevel == 5
+		}},
+		{"address-space add --unguarded 10.98.0.0/24", func(state *modelState) bool {
+			state.hasUnguardedPrefix = true
+			return state.featureLevel == 5
+		}},
+		{"address-space remove --unguarded 10.98.0.0/24", func(state *modelState) bool {
+			state.hasUnguardedPrefix = false
+			return state.featureLevel == 5
 		}},
 		newUnconditionalCommand(fmt.Sprint("edit confirm ", base.UnconfirmedEdits()[0].Version),
 			func(state *modelState) { state.hasUnconfirmedEdit = false }),

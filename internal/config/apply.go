@@ -122,6 +122,11 @@ func (t *transaction) applyOperation(operation Operation) error {
 	if operation.Kind == KindPrefix {
 		return t.releasePrefix(operation)
 	}
+	if operation.Kind == KindAddressSpace {
+		if err := t.checkAddressSpaceOperation(operation); err != nil {
+			return err
+		}
+	}
 	table := t.getTable(operation.Kind)
 	if table == nil {
 		return errors.New("unknown kind, expected policy, site, service, operator or carrier")
@@ -168,6 +173,8 @@ func (t *transaction) getTable(kind Kind) operationTarget {
 		return t.getInventory().operatorTable()
 	case KindCarrier:
 		return t.getInventory().carrierTable()
+	case KindAddressSpace:
+		return t.getInventory().addressSpaceTable()
 	}
 	return nil
 }

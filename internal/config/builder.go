@@ -29,7 +29,7 @@ func newInventoryBuilder(base *inventory) *inventoryBuilder {
 		regions: slices.Clone(base.regions), networks: slices.Clone(base.networks), carriers: slices.Clone(base.carriers),
 		sites: slices.Clone(base.sites), services: slices.Clone(base.services), replicas: base.replicas,
 		operators: slices.Clone(base.operators), revokedKeys: slices.Clone(base.revokedKeys),
-		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes,
+		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes, addressSpace: base.addressSpace,
 	}}
 }
 
@@ -44,7 +44,10 @@ func (b *inventoryBuilder) build() (*inventory, error) {
 		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result",
 			changedKeyCount)
 	}
-	return b.inventory, b.finalize(b.base)
+	if err := b.finalize(b.base); err != nil {
+		return nil, err
+	}
+	return b.inventory, b.checkAddressSpace()
 }
 
 // putByID stores entry under id, which is an existing ID or the next one.

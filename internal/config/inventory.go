@@ -27,6 +27,7 @@ type inventory struct {
 	revokedKeys []PublicKey
 	// Both lists are sorted. See removed_prefixes.go.
 	removedPrefixes, releasedPrefixes []netip.Prefix
+	addressSpace                      addressSpace
 
 	// finalize derives the remaining fields.
 	relays           []mesh.SiteID

@@ -27,6 +27,8 @@ const (
 	extensionDownloadCapacities = 5
 	// extensionRemovedUplinks is a list of: site ID, uplink index (1), name.
 	extensionRemovedUplinks = 6
+	// extensionAddressSpace is the two lists of prefixes of an AddressSpaceSpec.
+	extensionAddressSpace = 7
 	// extensionSiteRouting is a list of: site ID, list of permitted prefix, route preference, list of (region name, route preference).
 	extensionSiteRouting = 20
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
@@ -54,7 +56,8 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 	if len(readOnlyNames) > 0 {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
-	return v.appendSiteRouting(v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data))))
+	data = v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
+	return v.appendSiteRouting(v.appendAddressSpace(data))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -104,6 +107,8 @@ func (d *snapshotDecoder) readExtensions() {
 			readList(d, mesh.MaxUplinks*len(d.builder.sites), d.readDownloadCapacity)
 		case extensionRemovedUplinks:
 			readList(d, mesh.MaxUplinks*len(d.builder.sites), d.readRemovedUplink)
+		case extensionAddressSpace:
+			d.readAddressSpace()
 		case extensionSiteRouting:
 			readList(d, len(d.builder.sites), d.readSiteRouting)
 		case extensionUnconfirmedEdits:

@@ -17,6 +17,9 @@ type InventorySpec struct {
 	Services  []ServiceSpec  `json:"services,omitempty"`
 	Replicas  []string       `json:"replicas"` // site names
 	Operators []OperatorSpec `json:"operators"`
+	// See AddressSpaceSpec for these two.
+	AddressSpace      []netip.Prefix `json:"address_space,omitempty"`
+	UnguardedPrefixes []netip.Prefix `json:"unguarded_prefixes,omitempty"`
 }
 
 // CarrierSpec describes a provider of uplinks. Two uplinks reach each other only if their carriers have the same Network.

@@ -34,13 +34,14 @@ func NewUndo(previous, next *Config) Undo {
 			operations,
 			diffEntries(KindService, next.services, previous.services, next.ExportService, previous.ExportService)...)
 		operations = append(operations, diffOperators(next.inventory, previous.inventory)...)
+		operations = AppendUpdate(operations, KindAddressSpace, "", next.AddressSpace(), previous.AddressSpace())
 	}
 	return Undo{Operations: operations}
 }
 
 // HasUndo reports whether an Undo covers the entries of kind k. The others, such as carriers, only ever accumulate.
 func (k Kind) HasUndo() bool {
-	return k == KindPolicy || k == KindSite || k == KindService || k == KindOperator
+	return k == KindPolicy || k == KindSite || k == KindService || k == KindOperator || k == KindAddressSpace
 }
 
 // namedSpec is the file form of an inventory entry.

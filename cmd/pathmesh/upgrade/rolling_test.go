@@ -100,11 +100,12 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 		from: release{program: releasetest.BuildPrevious(t), level: config.PreviousFeatureLevel},
 		to:   release{program: requireValue(buildCurrentRelease())(t), level: config.MaxFeatureLevel},
 		checkRefusal: func(upgraded *site) {
-			upgraded.waitForCommand("prefix release 172.16.0.0/24", exitRefused, "feature level 4")
+			upgraded.waitForCommand("address-space add 10.0.0.0/8 172.16.0.0/12", exitRefused, "feature level 5")
 		},
 		useFeature: func(upgraded *site) {
-			upgraded.waitForCommand("service delete service-1 --allow all", 0)
-			upgraded.waitForCommand("prefix release 172.16.0.0/24 --allow all", 0)
+			upgraded.waitForCommand("address-space show", 0, "pathmesh address-space add 10.0.0.0/8 172.16.0.0/12")
+			upgraded.waitForCommand("address-space add 10.0.0.0/8 172.16.0.0/12", 0)
+			upgraded.waitForCommand("service set service-1 prefixes=192.168.0.0/24 --allow all", exitRefused, "outside the address_space")
 		},
 	}.run(t, map[string][]int{"hubs first": hubsFirst, "hubs last": hubsLast})
 }

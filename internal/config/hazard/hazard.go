@@ -74,6 +74,7 @@ func detectImmediateHazards(previous, next *config.Config) *detector {
 		}
 		d.detectAddressTakeovers()
 		d.detectRemovedPrefixes()
+		d.detectReducedAddressSpace()
 		d.detectCoveredEndpoints()
 		d.detectSharedEndpoints()
 		d.detectUnreachableEndpoints()

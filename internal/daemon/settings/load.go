@@ -45,6 +45,7 @@ type fileSpec struct {
 	LogLevel            slog.Level        `yaml:"log_level"`
 	LogFormat           string            `yaml:"log_format"`
 	Uplinks             []uplinkSpec      `yaml:"uplinks"`
+	LANs                []lanSpec         `yaml:"lan"`
 	Services            []serviceSpec     `yaml:"services"`
 	Forwarder           Forwarder         `yaml:"forwarder"`
 }
@@ -79,6 +80,7 @@ func Load(path string) (*Settings, error) {
 		s.setUplinks(spec.Uplinks),
 		s.setServices(spec.Services),
 		s.setForwarder(spec.Forwarder),
+		s.setLANs(spec.LANs),
 		validateCleartextRoutes(spec.Forwarder.CleartextRoutes),
 	)
 	if err != nil {

@@ -40,6 +40,7 @@ type Settings struct {
 	LogLevel           slog.Level
 	LogJSON            bool
 	Uplinks            []Uplink
+	LANs               []LAN // nil if the file omits the setting, and empty if it lists none
 	Services           []Service
 	Forwarder          Forwarder
 

@@ -42,6 +42,7 @@ type settingsFile struct {
 	RateControl       *bool             `json:"rate_control,omitzero"`
 	LogLevel          string            `json:"log_level,omitzero"`
 	Uplinks           []uplinkSettings  `json:"uplinks"`
+	LANs              []struct{}        `json:"lan,omitzero"`
 	Forwarder         forwarderSettings `json:"forwarder,omitzero"`
 }
 
@@ -80,6 +81,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 		HTTPListen: cmp.Or(l.options.HTTPAddresses[site.Name], "off"),
 		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel, Forwarder: forwarderSettings{Enabled: l.options.Forwarder},
 		TickInterval: units.Duration(l.options.TickInterval), IdleProbeInterval: units.Duration(l.options.IdleProbeInterval),
+	}
+	if l.options.Forwarder {
+		file.LANs = []struct{}{} // The applications' addresses are on the loopback interface.
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureRateControl) {
 		file.RateControl = new(false)

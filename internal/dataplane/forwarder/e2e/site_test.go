@@ -44,6 +44,7 @@ func (m *testMesh) createSite(entry *config.Site) *testSite {
 	site.settings = map[string]string{
 		"key_file": "site.key", "genesis_file": "../genesis.bin", "data_directory": "data", "runtime_directory": "run",
 		"uplinks": "[" + strings.Join(bindings, ", ") + "]", "forwarder": "{enabled: true, device: pathmesh0}",
+		"lan": "[{interface: lan}]",
 	}
 	keyPath := filepath.Join(site.directory, "site.key")
 	if err := cmp.Or(os.Mkdir(site.directory, 0o700), config.WriteKeyFile(keyPath, configtest.SiteKey(entry.ID))); err != nil {
@@ -108,6 +109,9 @@ func (m *testMesh) startDaemon(site *testSite) {
 	program := cmp.Or(site.program, m.program)
 	if site.id%2 == 0 {
 		program = cmp.Or(*evenProgram, program)
+	}
+	if program != m.program {
+		delete(site.settings, "lan") // The previous release refuses it, and the next start migrates.
 	}
 	daemon := site.gateway.startScript("exec %s %q run --config %q", site.commandPrefix, program, m.writeSettings(site))
 	site.daemon = daemon

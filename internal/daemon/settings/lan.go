@@ -1,0 +1,61 @@
+package settings
+
+import (
+	"slices"
+	"strings"
+
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// maxLANCount bounds the rules of the packet filter, which has two for each LAN.
+	maxLANCount        = 256
+	defaultSegmentName = "default"
+)
+
+// LAN is an interface that leads to the site. Decrypted packets may leave by it, and its packets may enter the mesh.
+type LAN struct {
+	Interface string
+	Segment   mesh.SegmentID
+}
+
+type lanSpec struct {
+	Interface string `yaml:"interface"`
+	Segment   string `yaml:"segment"`
+}
+
+// setLANs must follow setUplinks and setForwarder.
+func (s *Settings) setLANs(specs []lanSpec) error {
+	if len(specs) > maxLANCount {
+		return yamlfile.Errorf("lan", "%d interfaces, expected at most %d", len(specs), maxLANCount)
+	}
+	if specs != nil {
+		s.LANs = []LAN{}
+	}
+	for index, spec := range specs {
+		if err := s.addLAN(spec); err != nil {
+			return yamlfile.PrefixPath(yamlfile.IndexPath("lan", index), err)
+		}
+	}
+	return nil
+}
+
+func (s *Settings) addLAN(spec lanSpec) error {
+	lan := LAN{Interface: spec.Interface, Segment: mesh.DefaultSegment}
+	switch {
+	case spec.Interface == "":
+		return yamlfile.Errorf("interface", "required: the name of an interface that leads to the site")
+	case spec.Segment != "" && !strings.EqualFold(spec.Segment, defaultSegmentName):
+		return yamlfile.Errorf("segment", "unknown segment %q, expected %s", spec.Segment, defaultSegmentName)
+	case slices.Contains(s.LANs, lan):
+		return yamlfile.Errorf("interface", "duplicate interface %q", spec.Interface)
+	case spec.Interface == s.Forwarder.Device:
+		return yamlfile.Errorf("interface", "%q is forwarder.device, expected an interface that leads to the site", spec.Interface)
+	case slices.ContainsFunc(s.Uplinks, func(uplink Uplink) bool { return uplink.Interface == spec.Interface }):
+		return yamlfile.Errorf("interface", "%q is an uplink's interface; if it also leads to the site, list it in forwarder.cleartext_routes instead",
+			spec.Interface)
+	}
+	s.LANs = append(s.LANs, lan)
+	return yamlfile.PrefixPath("interface", validateInterfaceName(spec.Interface))
+}
