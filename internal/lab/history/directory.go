@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/lab/jsonfile"
 	"pathmesh.example/pathmesh/internal/lab/parallel"
@@ -26,6 +27,7 @@ type runFile struct {
 	Scale           float64 `json:"scale"`
 	HasThrottles    bool    `json:"has_throttles,omitempty"`
 	HasDisturbances bool    `json:"has_disturbances,omitempty"`
+	HasScheduler    bool    `json:"has_scheduler,omitempty"`
 	Run
 }
 
@@ -55,6 +57,9 @@ func (h *History) listRecordFiles(run runFile) []recordFile {
 	}
 	if run.HasThrottles {
 		files = append(files, newGlobalFile("throttles", &h.Throttles))
+	}
+	if run.HasScheduler {
+		files = append(files, newSiteFile(h, "scheduler", func(site *Site) *[]SchedulerSample { return &site.Scheduler }))
 	}
 	if h.Run.DataPlane == DataPlanePackets {
 		files = append(files, newSiteFile(h, "endpoints", func(site *Site) *[]EndpointSample { return &site.Endpoints }))
@@ -119,6 +124,7 @@ func (h *History) Write(directory string) error {
 	run := runFile{
 		FormatVersion: formatVersion, Scale: h.Scenario.Scale, Run: h.Run,
 		HasThrottles: len(h.Throttles) > 0, HasDisturbances: len(h.Disturbances) > 0,
+		HasScheduler: slices.ContainsFunc(h.Sites, func(site Site) bool { return len(site.Scheduler) > 0 }),
 	}
 	files := h.listRecordFiles(run)
 	errs := parallel.Map(files, func(file recordFile) error { return file.write(getRecordPath(directory, file.name)) })

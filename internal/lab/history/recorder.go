@@ -64,6 +64,11 @@ func (r *Recorder) RecordTraffic(sample TrafficSample) { appendRecord(r, &r.site
 // RecordUsage records the CPU time and memory of the gateway's process.
 func (r *Recorder) RecordUsage(sample UsageSample) { appendRecord(r, &r.site.Usage, sample) }
 
+// RecordScheduler records the kernel's account of the gateway's process.
+func (r *Recorder) RecordScheduler(sample SchedulerSample) {
+	appendRecord(r, &r.site.Scheduler, sample)
+}
+
 func appendRecord[Record any](r *Recorder, records *[]Record, record Record) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

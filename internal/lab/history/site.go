@@ -20,6 +20,7 @@ type Site struct {
 	Deliveries     []DeliveryPeriod // in order of Start
 	Traffic        []TrafficSample
 	Usage          []UsageSample
+	Scheduler      []SchedulerSample
 	Endpoints      []EndpointSample
 }
 
@@ -157,6 +158,18 @@ type UsageSample struct {
 	CPUTime     time.Duration      `json:"cpu_ns"`             // user plus system, since the current process started
 	MemoryBytes int64              `json:"memory_bytes"`       // PSS; 0 if it was not read
 	Received    *ReceivedDatagrams `json:"received,omitempty"` // only at a named site
+}
+
+// SchedulerSample holds the kernel's account of the gateway's process. A process run takes
+// several a second. The times are sums over all threads since the current process started.
+type SchedulerSample struct {
+	Time       time.Duration `json:"time_ns"`
+	CPUTime    time.Duration `json:"cpu_ns"`
+	KernelTime time.Duration `json:"kernel_ns"`    // a part of CPUTime, in steps of 10 ms
+	QueueTime  time.Duration `json:"run_queue_ns"` // runnable without a CPU
+	// StolenTime is the mean time for which the hypervisor has withheld the host's CPUs, since its boot.
+	StolenTime time.Duration `json:"stolen_ns,omitempty"`
+	IsOnDisk   bool          `json:"on_disk,omitempty"` // a thread is waiting for the disk at this instant
 }
 
 // ReceivedDatagrams counts the control datagrams that the current process has read.

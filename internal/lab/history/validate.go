@@ -108,6 +108,7 @@ func (v validator) validateSite(id mesh.SiteID) error {
 		validateRecords("version", site.Versions, func(version *AppliedVersion) (time.Duration, error) { return version.Time, nil }),
 		validateRecords("traffic sample", site.Traffic, func(sample *TrafficSample) (time.Duration, error) { return sample.Time, nil }),
 		validateRecords("usage sample", site.Usage, func(sample *UsageSample) (time.Duration, error) { return sample.Time, nil }),
+		validateRecords("scheduler sample", site.Scheduler, func(sample *SchedulerSample) (time.Duration, error) { return sample.Time, nil }),
 		validateRecords("endpoint sample", site.Endpoints, func(sample *EndpointSample) (time.Duration, error) {
 			return sample.Time, validateIndex("flow", int(sample.Number), len(site.Flows))
 		}),

@@ -28,6 +28,8 @@ const logTailSize = 600
 type Gateway struct {
 	// Nice, if positive, also runs the process under SCHED_BATCH, so that it preempts no other. It must be set before Start.
 	Nice int32
+	// HasOneProcessor starts the process with GOMAXPROCS=1. It must be set before Start.
+	HasOneProcessor bool
 	// CPUs restricts the process. It must be set before Start, for all gateways of a Launcher or for none.
 	CPUs affinity.CPUs
 	// Namespace, if not nil, is the network namespace of the process. It must be set before Start.
@@ -45,8 +47,9 @@ type Gateway struct {
 
 	// mutex guards the fields below. It is never held while waiting for the disk or for a process.
 	mutex     sync.Mutex
-	processID int // 0 unless the process is running or paused
-	killedID  int // of a killed process that is not reaped yet
+	processID int                 // 0 unless the process is running or paused
+	killedID  int                 // of a killed process that is not reaped yet
+	threads   map[int]threadState // by thread ID, as of the last ReadSchedulerState
 }
 
 // Start starts the gateway, which must not be running. If reboot is true, it clears the runtime directory first.
@@ -83,7 +86,7 @@ func (g *Gateway) forkProcess() error {
 	if !g.hasStarted {
 		binary, g.hasStarted = cmp.Or(g.launcher.options.PreviousBinary, binary), true
 	}
-	if g.Nice > 0 {
+	if g.HasOneProcessor {
 		// A branch selects this value itself, but only after the runtime has started
 		// more threads, of which 3,000 gateways would have more than a pid_max of 32,768.
 		environment = append(environment, "GOMAXPROCS=1")

@@ -104,8 +104,9 @@ func TestSignalsAndUsage(t *testing.T) {
 	if cpuTime, isRunning := gateway.ReadCPUTime(); !isRunning || cpuTime <= 0 || gateway.ReadMemory() <= 0 {
 		t.Errorf("CPU time %v and memory %d, expected positive values", cpuTime, gateway.ReadMemory())
 	}
-	if _, exists := gateway.ReadWaitTimes()[processID]; !exists {
-		t.Error("the main thread has no wait time")
+	state, isRunning := gateway.ReadSchedulerState()
+	if _, hasWaitTime := state.WaitTimes[processID]; !isRunning || !hasWaitTime || state.CPUTime <= 0 || state.IsOnDisk {
+		t.Errorf("scheduler state %+v, expected a wait time for the main thread %d, CPU time and no disk wait", state, processID)
 	}
 	assertNoError(t, gateway.Kill(), gateway.CheckRunning())
 	waitUntil(t, "the process has ended", func() bool { return readProcessState(processID) == "Z" })

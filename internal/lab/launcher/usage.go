@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,20 +26,6 @@ func ReadProcessCPUTime(processID int) (time.Duration, error) {
 	var reading unix.Timespec
 	err := unix.ClockGettime(int32(^processID<<3|schedulerClock), &reading)
 	return time.Duration(reading.Nano()), os.NewSyscallError("clock_gettime", err)
-}
-
-// ReadWaitTimes returns how long each thread of the current process has been runnable without a CPU, by thread ID.
-func (g *Gateway) ReadWaitTimes() map[int]time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	waitTimes := map[int]time.Duration{}
-	threads, _ := procfs.AllThreads(g.processID) // none if there is no process
-	for _, thread := range threads {
-		if statistics, err := thread.Schedstat(); err == nil { // A thread may have ended.
-			waitTimes[thread.PID] = time.Duration(statistics.WaitingNanoseconds)
-		}
-	}
-	return waitTimes
 }
 
 // ReadMemory returns the proportional set size of the current process in bytes, or 0 if there is none.

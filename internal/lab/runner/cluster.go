@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -72,8 +73,10 @@ type Cluster struct {
 	sites        map[mesh.SiteID]*site // the sites of this host
 	monitor      monitor
 	disturbances disturbanceRecorder
-	results      resultCollector
-	leaders      []history.LeaderSample // owned by runSampler
+	// meanStealTime is how long the hypervisor has withheld this host's mean CPU, in nanoseconds. It is 0 before the first sample.
+	meanStealTime atomic.Int64
+	results       resultCollector
+	leaders       []history.LeaderSample // owned by runSampler
 
 	// origin is the lab time of run time 0. It is set before anything reads the run time.
 	origin      time.Duration

@@ -26,6 +26,8 @@ const (
 	shardCPUFraction   = 0.35
 	serviceCPUFraction = 0.1
 
+	maxNice = 19
+
 	// largeClusterGCPercent makes collections rare, because their workers compete with the shards.
 	largeClusterGCPercent = 400
 )
@@ -109,9 +111,40 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	return sharding, nil
 }
 
+// scheduleGateway sets the CPUs and the priority of the site's process.
+func (s *site) scheduleGateway() {
+	c, coreCount := s.cluster, runtime.GOMAXPROCS(0)
+	isHub := s.spec.Named || c.genesis.IsReplica(s.spec.ID)
+	s.gateway.CPUs = c.cpus.branches
+	if isHub {
+		s.gateway.CPUs = c.cpus.hubs
+	}
+	switch {
+	case c.isOversubscribed() && !isHub:
+		s.gateway.Nice, s.gateway.HasOneProcessor = computeBranchNice(len(s.spec.Peers)), true
+	case len(c.scenario.Topology.Sites) <= smallClusterSize && c.group.HostCount() == 1:
+		s.gateway.Nice = computeSharedCoreNice(len(c.sites), coreCount)
+	}
+}
+
+// computeSharedCoreNice applies where the shards have no CPUs of their own. All gateways of a core together get the weight
+// of one thread of the lab. At equal priorities, a burst would leave a shard one gateway's share, which is less than it needs.
+// Its late packets would then cause more probes, and so sustain the burst (journal/bug-672-demo-on-two-cores.md).
+func computeSharedCoreNice(siteCount, coreCount int) int32 {
+	if siteCount <= maxBurstSitesPerCore*coreCount {
+		return 0
+	}
+	return min(int32(math.Ceil(countNiceSteps(float64(siteCount)/float64(coreCount)))), maxNice)
+}
+
 // computeBranchNice gives a branch a share of CPU time in proportion to its peers, as its cost in a burst is.
 func computeBranchNice(peerCount int) int32 {
-	const maxNice, minPeerCount, weightPerStep = 19, 30, 1.25
-	stepCount := math.Log(float64(max(peerCount, minPeerCount))/minPeerCount) / math.Log(weightPerStep)
-	return max(maxNice-int32(stepCount), 1)
+	const minPeerCount = 30
+	return max(maxNice-int32(countNiceSteps(float64(max(peerCount, minPeerCount))/minPeerCount)), 1)
+}
+
+// countNiceSteps returns the difference of the nice values of two threads whose weights have the given ratio.
+func countNiceSteps(weightRatio float64) float64 {
+	const weightPerStep = 1.25
+	return math.Log(weightRatio) / math.Log(weightPerStep)
 }

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -27,5 +28,18 @@ func TestHubLayoutGivesTheHubItsCores(t *testing.T) {
 	layout := newHubLayout(affinity.CPUs{0, 1, 2, 3, 4, 5, 6, 7}, 4, 30)
 	if !slices.Equal(layout.shards, affinity.CPUs{0, 1, 2}) || !slices.Equal(layout.hubs, affinity.CPUs{4, 5, 6, 7}) {
 		t.Errorf("layout %+v, expected shards on the first three CPUs and the hub on the last four", layout)
+	}
+}
+
+func TestGatewaysOfASharedCoreWeighAtMostOneThreadOfTheLab(t *testing.T) {
+	for coreCount := 1; coreCount <= 32; coreCount++ {
+		for siteCount := 1; siteCount <= smallClusterSize; siteCount++ {
+			nice := computeSharedCoreNice(siteCount, coreCount)
+			weight := float64(siteCount) / float64(coreCount) / math.Pow(1.25, float64(nice))
+			if hasSpareCores := siteCount <= maxBurstSitesPerCore*coreCount; hasSpareCores != (nice == 0) || !hasSpareCores && weight > 1 {
+				t.Errorf("%d sites on %d cores: nice %d and weight %.2f, expected 0 with spare cores and otherwise a weight of at most 1",
+					siteCount, coreCount, nice, weight)
+			}
+		}
 	}
 }

@@ -47,14 +47,7 @@ func (s *site) createGateway() (err error) {
 	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.gatewayPort); err != nil {
 		return err
 	}
-	if s.spec.Named || c.genesis.IsReplica(id) {
-		s.gateway.CPUs = c.cpus.hubs
-	} else {
-		s.gateway.CPUs = c.cpus.branches
-		if c.isOversubscribed() {
-			s.gateway.Nice = computeBranchNice(len(s.spec.Peers))
-		}
-	}
+	s.scheduleGateway()
 	options := player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,
 	}

@@ -73,10 +73,13 @@ func (c *Cluster) runStallDetector() error {
 			return err
 		}
 		current.time = c.group.Now()
+		var totalStealTime time.Duration
 		for _, cpu := range cpus {
 			stealTime := time.Duration(statistics.CPU[int64(cpu)].Steal * float64(time.Second))
 			current.stealTimes = append(current.stealTimes, stealTime.Round(time.Millisecond))
+			totalStealTime += stealTime
 		}
+		c.meanStealTime.Store(int64(totalStealTime) / int64(len(cpus)))
 		if index%(len(c.sites)/cpuClocksPerSample+1) == 0 || current.time-current.dueTime > minStall {
 			labTime, _ := launcher.ReadProcessCPUTime(os.Getpid()) // The caller's own clock exists.
 			current.labTime, current.gatewayTime = labTime/time.Duration(len(cpus)), c.sumGatewayCPUTimes()/time.Duration(len(cpus))

@@ -198,7 +198,7 @@ func (c *Cluster) startPlayback() error {
 		tasks = []func() error{c.faults.run, c.runInteractiveSampler}
 	} else {
 		c.startWorker(c.runStallDetector)
-		c.startWorker(c.runStarvationDetector)
+		c.startWorker(c.runSchedulerSampler)
 	}
 	for _, task := range tasks {
 		c.playback.Go(func() { c.stopOnError(task()) })

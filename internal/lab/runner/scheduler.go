@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/launcher"
 )
 
 const (
-	minStarvationInterval = 100 * time.Millisecond
-	// starvationIntervalPerSite keeps the sampling below about 5% of a core.
-	starvationIntervalPerSite = 4 * time.Millisecond
+	minSchedulerInterval = 100 * time.Millisecond
+	// schedulerIntervalPerSite keeps the sampling below about 5% of a core.
+	schedulerIntervalPerSite = 4 * time.Millisecond
 )
 
 // schedulerSample is what the kernel's scheduler reports about a gateway's process at one lab time.
@@ -30,21 +31,35 @@ func (s schedulerSample) findStarvation(previous schedulerSample) (pause history
 	return history.Disturbance{Start: previous.time - delay, End: s.time, Kind: history.DisturbancePause, Delay: delay}, delay > interval/2
 }
 
-// runStarvationDetector records the gateways that get no CPU although the lab does, until the cluster stops.
-func (c *Cluster) runStarvationDetector() error {
+// runSchedulerSampler records how the gateways spend their time, and those that get no CPU although the lab does, until the cluster stops.
+func (c *Cluster) runSchedulerSampler() error {
 	samples := map[*site]schedulerSample{}
 	for {
 		for id, site := range c.sites {
-			current := schedulerSample{waitTimes: site.gateway.ReadWaitTimes(), time: c.group.Now()}
-			current.cpuTime, _ = site.gateway.ReadCPUTime()
+			state, isRunning := site.gateway.ReadSchedulerState()
+			current := schedulerSample{time: c.group.Now(), cpuTime: state.CPUTime, waitTimes: state.WaitTimes}
 			if pause, isFound := current.findStarvation(samples[site]); isFound {
 				pause.Site = id
 				c.disturbances.starvations.Add(pause)
 			}
 			samples[site] = current
+			if isRunning {
+				site.recordSchedulerState(state)
+			}
 		}
-		if err := sleep(c.ctx, max(time.Duration(len(c.sites))*starvationIntervalPerSite, minStarvationInterval)); err != nil {
+		if err := sleep(c.ctx, max(time.Duration(len(c.sites))*schedulerIntervalPerSite, minSchedulerInterval)); err != nil {
 			return err
 		}
 	}
+}
+
+func (s *site) recordSchedulerState(state launcher.SchedulerState) {
+	sample := history.SchedulerSample{
+		Time: s.cluster.Now(), CPUTime: state.CPUTime, KernelTime: state.KernelTime,
+		StolenTime: time.Duration(s.cluster.meanStealTime.Load()), IsOnDisk: state.IsOnDisk,
+	}
+	for _, waitTime := range state.WaitTimes {
+		sample.QueueTime += waitTime
+	}
+	s.recorder.RecordScheduler(sample)
 }
