@@ -5,14 +5,18 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 # These packages test the single-threaded core in virtual time, where the race detector only costs time.
 # The simulator's tests run the same core on many threads, with the race detector.
 SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway ./internal/lab/suite/... ./internal/lab/figures
-# These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and
-# elections, so they run one at a time, after everything else.
-REAL_TIME_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
+# These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and elections, so the
+# packages of a group run one at a time. The last two groups create network namespaces, which all share one lock of the kernel.
+LOOPBACK_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./cmd/pathmesh/upgrade ./audit
+FORWARDER_PACKAGES := ./internal/dataplane/forwarder/e2e
+COMMAND_PACKAGES := ./cmd/pathmesh ./cmd/pathmesh-lab
+REAL_TIME_PACKAGES := $(LOOPBACK_PACKAGES) $(FORWARDER_PACKAGES) $(COMMAND_PACKAGES)
 UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
 GO_TEST := go test -timeout 90m
 
 .NOTPARALLEL:
-.PHONY: build demo test test-full test-unit test-simulation test-real-time suite-check suite-baseline scale-check figures figures-run figures-render lint package generate clean
+.PHONY: build demo test test-full test-unit test-simulation test-real-time test-loopback test-forwarder test-commands
+.PHONY: suite-check suite-baseline scale-check figures figures-run figures-render lint package generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
@@ -33,9 +37,19 @@ test-unit:
 test-simulation:
 	$(GO_TEST) $(SINGLE_THREADED_PACKAGES) ./internal/lab/simulator
 
+test-real-time: test-loopback test-forwarder test-commands
+
 # The test cache does not see the sources of the programs that these tests build, hence -count 1.
-test-real-time:
-	$(GO_TEST) -race -p 1 -count 1 $(REAL_TIME_PACKAGES)
+REAL_TIME_TEST := $(GO_TEST) -race -p 1 -count 1
+
+test-loopback:
+	$(REAL_TIME_TEST) $(LOOPBACK_PACKAGES)
+
+test-forwarder:
+	$(REAL_TIME_TEST) $(FORWARDER_PACKAGES)
+
+test-commands:
+	$(REAL_TIME_TEST) $(COMMAND_PACKAGES)
 
 # The short form of the suite; see docs/lab/suite.md.
 SHORT_SUITE := bin/pathmesh-lab suite --gateways 40 --seeds 3
@@ -51,8 +65,8 @@ suite-baseline: build
 	$(SHORT_SUITE) --output $(LOADED_SUITE_BASELINE)
 	$(SHORT_SUITE) --hub-load 0 --output $(SHORT_SUITE_BASELINE)
 
-# Hubs are busy only at full size. Each simulation of 3,000 gateways takes about 6 GB and 1 to 2 core-hours, and fails on a violation.
-SCALE_SCENARIOS ?= two-datacenters datacenter-restart noisy-lines carrier-outage replica-power-loss
+# Hubs are busy only at full size. Each simulation of 3,000 gateways takes about 10 GB and up to 2 core-hours, and fails on a violation.
+SCALE_SCENARIOS ?= main-job futile-search two-datacenters datacenter-restart noisy-lines carrier-outage replica-power-loss
 
 scale-check: $(addprefix scale-check-,$(SCALE_SCENARIOS))
 
