@@ -142,6 +142,7 @@ linters:
             - pathmesh.example/pathmesh/internal/wire
             - pathmesh.example/pathmesh/internal/encoding
             - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/enrollment$
             - pathmesh.example/pathmesh/internal/gateway
             - pathmesh.example/pathmesh/internal/query
             - pathmesh.example/pathmesh/internal/replication

@@ -63,7 +63,7 @@ func newSiteCommand(options *globalOptions) *cobra.Command {
     uplinks.lte.capacity=30Mbit uplinks.lte.metered=true uplinks.lte.nat=true`),
 		sites.newSetCommand("  pathmesh site set depot-7 uplinks.mpls.capacity=100Mbit --unset uplinks.lte"),
 		sites.newDeleteCommand("revoke", "delete", "Remove sites and revoke their keys permanently"),
-		get, newSiteImportCommand(options),
+		get, newSiteImportCommand(options), newSiteTokenCommand(sites), newCancelTokensCommand(sites),
 	)
 }
 

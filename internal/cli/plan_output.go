@@ -10,7 +10,7 @@ import (
 
 var actionSymbols = map[config.Action]string{
 	config.ActionCreate: "+", config.ActionUpdate: "~", config.ActionSet: "~", config.ActionDelete: "-", config.ActionRemove: "-",
-	config.ActionConfirm: "confirm", config.ActionRelease: "release",
+	config.ActionConfirm: "confirm", config.ActionRelease: "release", config.ActionCancel: "cancel",
 }
 
 func writeOperations(output *textOutput, indent string, operations []*pathmeshv1.Operation) {

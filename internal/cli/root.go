@@ -108,7 +108,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().BoolVar(&options.jsonOutput, "json", false, "print JSON instead of text")
 	options.addRemoteFlags(root)
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
-		newKeygenCommand, newPubkeyCommand, newInitCommand, newRunCommand, newGuardCommand, newRepairCommand,
+		newKeygenCommand, newPubkeyCommand, newInitCommand, newEnrollCommand, newRunCommand, newGuardCommand, newRepairCommand,
 	} {
 		root.AddCommand(markLocalOnly(newCommand(options)))
 	}

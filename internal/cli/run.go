@@ -26,19 +26,23 @@ func newRunCommand(*globalOptions) *cobra.Command {
 					return fmt.Errorf("--%s does not apply to run; set %s in %s", flag, field, settingsPath)
 				}
 			}
-			gatewaySettings, err := settings.Load(settingsPath)
-			if err != nil {
-				return err
-			}
-			// By default, a write to standard error ends the process once the pipe's reader has exited.
-			signal.Ignore(syscall.SIGPIPE)
-			return daemon.Run(command.Context(), daemon.Options{
-				Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
-			})
+			return runGateway(command, settingsPath)
 		},
 	}
 	command.Flags().StringVarP(&settingsPath, "config", "c", settings.DefaultFile, "`path` of the settings file")
 	return command
+}
+
+func runGateway(command *cobra.Command, settingsPath string) error {
+	gatewaySettings, err := settings.Load(settingsPath)
+	if err != nil {
+		return err
+	}
+	// By default, a write to standard error ends the process once the pipe's reader has exited.
+	signal.Ignore(syscall.SIGPIPE)
+	return daemon.Run(command.Context(), daemon.Options{
+		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
+	})
 }
 
 // notifySystemd reports readiness by the sd_notify protocol, if systemd asked for it.

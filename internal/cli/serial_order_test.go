@@ -135,6 +135,7 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 		newUnconditionalCommand("feature-level raise 5", func(state *modelState) {
 			state.featureLevel, state.hasRemovedPrefix = 5, state.hasRemovedPrefix || state.featureLevel < 4 // It lists the earlier removals.
 		}),
+		{"site cancel-tokens site-6", func(state *modelState) bool { return state.featureLevel == 5 }},
 		{"prefix release " + removedPrefix, func(state *modelState) bool {
 			state.hasRemovedPrefix = false
 			return state.featureLevel == 5

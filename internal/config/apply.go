@@ -99,6 +99,9 @@ func newTransaction(base *Config) *transaction {
 }
 
 func (t *transaction) run(edit *Edit) (*Config, error) {
+	if err := t.spendTokens(edit); err != nil {
+		return nil, err
+	}
 	for _, operation := range edit.Operations {
 		if err := t.applyOperation(operation); err != nil {
 			return nil, &OperationError{Operation: operation, Err: err}
@@ -126,6 +129,9 @@ func (t *transaction) applyOperation(operation Operation) error {
 		if err := t.checkAddressSpaceOperation(operation); err != nil {
 			return err
 		}
+	}
+	if operation.Kind == KindTokens {
+		return t.applyTokenOperation(operation)
 	}
 	table := t.getTable(operation.Kind)
 	if table == nil {

@@ -154,7 +154,7 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 		if site.IsPlanned() && !previous.IsPlanned() {
 			return yamlfile.Errorf("public_key", "a public key is required once a site is installed; set another, or revoke the site")
 		}
-		site.ID = previous.ID
+		site.ID, site.tokenGeneration = previous.ID, previous.tokenGeneration
 		site.assignUplinkIndexes(previous)
 		if b.featureLevel >= levelUplinkRestoration {
 			site.recordRemovedUplinks(previous)

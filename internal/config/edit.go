@@ -75,10 +75,11 @@ type Edit struct {
 	// Successor is required if the edit revokes or replaces the key that signs it.
 	Successor *PossessionProof `json:"successor,omitempty"`
 
-	signed         []byte // the format, the signature and the payload; nil for an expiry
-	encoded        []byte // equal to signed, except for a refusal or an expiry
+	signed         []byte // the format, the signature and the payload; nil for an expiry or an enrollment
+	encoded        []byte // equal to signed, except for a refusal, an expiry or an enrollment
 	refusal        error
 	expiredVersion uint64
+	enrollments    []*Enrollment
 }
 
 // FindOperator returns the operator with key, or an error that wraps ErrUnauthorized.
@@ -125,22 +126,44 @@ func SignPayload(key PrivateKey, payload []byte) (*Edit, error) {
 	return ParseEdit(payload, ed25519.Sign(key.SigningKey(), append([]byte(signaturePrefix), payload...)))
 }
 
-// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c who may edit signed edit for this mesh.
+// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c who may edit signed edit, or its grants, for this mesh.
 func (c *Config) VerifyEdit(edit *Edit) error {
-	index := c.findOperator(edit.Operator)
 	switch {
+	case edit.IsEnrollment():
+		for _, enrollment := range edit.enrollments {
+			if err := c.VerifyEnrollment(enrollment); err != nil {
+				return err
+			}
+		}
+		return nil
 	case edit.signed == nil:
 		return fmt.Errorf("%w: it has no signature", ErrUnauthorized)
 	case edit.MeshID != c.MeshID.String():
 		return fmt.Errorf("%w: mesh_id is %.64q, expected %q", ErrUnauthorized, edit.MeshID, c.MeshID)
+	}
+	return c.verifyOperator(edit.Operator, signaturePrefix, edit.signed[1:])
+}
+
+func (c *Config) verifyOperator(name, prefix string, signed []byte) error {
+	switch index := c.findOperator(name); {
 	case index < 0:
-		return fmt.Errorf("%w: %.128q is not an operator in version %d", ErrUnauthorized, edit.Operator, c.Version)
-	case !c.operators[index].PublicKey.Verify(append([]byte(signaturePrefix), edit.Payload()...), edit.Signature()):
-		return fmt.Errorf("%w: the signature does not match the key of operator %q", ErrUnauthorized, edit.Operator)
+		return fmt.Errorf("%w: %.128q is not an operator in version %d", ErrUnauthorized, name, c.Version)
+	case !hasSignature(c.operators[index].PublicKey.Signing[:], prefix, signed):
+		return fmt.Errorf("%w: the signature does not match the key of operator %q", ErrUnauthorized, name)
 	case c.operators[index].ReadOnly:
-		return fmt.Errorf("%w: operator %q is read-only in version %d", ErrUnauthorized, edit.Operator, c.Version)
+		return fmt.Errorf("%w: operator %q is read-only in version %d", ErrUnauthorized, name, c.Version)
 	}
 	return nil
+}
+
+// prependSignature returns the signature of prefix and payload, followed by payload.
+func prependSignature(key PrivateKey, prefix string, payload []byte) []byte {
+	return append(ed25519.Sign(key.SigningKey(), append([]byte(prefix), payload...)), payload...)
+}
+
+// hasSignature reports whether signed is a result of prependSignature. It must hold at least a signature.
+func hasSignature(key ed25519.PublicKey, prefix string, signed []byte) bool {
+	return ed25519.Verify(key, append([]byte(prefix), signed[ed25519.SignatureSize:]...), signed[:ed25519.SignatureSize])
 }
 
 // Encode returns the encoding of e, or nil if e is a draft. The caller must not modify it.
@@ -174,6 +197,9 @@ func ParseEdit(payload, signature []byte) (*Edit, error) {
 func DecodeEdit(encoded []byte) (*Edit, error) {
 	if len(encoded) > MaxEditSize {
 		return nil, fmt.Errorf("%w: edit size %d exceeds the maximum of %d bytes", ErrEditTooLarge, len(encoded), MaxEditSize)
+	}
+	if len(encoded) > 0 && encoded[0] == enrollmentFormat {
+		return decodeEnrollmentEdit(encoded)
 	}
 	if len(encoded) < editHeaderSize || encoded[0] != editFormat {
 		return nil, fmt.Errorf("edit of %d bytes is truncated or not in format %d", len(encoded), editFormat)

@@ -8,7 +8,7 @@ import (
 )
 
 // A planned site has no key yet. Its name, prefixes and endpoints are reserved and checked like those of any other,
-// but it has no paths and no role. An edit installs it by setting its key, which nothing removes again.
+// but it has no paths and no role. An edit or an enrollment installs it by setting its key, which nothing removes again.
 
 // levelRollout adds planned sites.
 const levelRollout FeatureLevel = 4

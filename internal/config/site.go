@@ -38,6 +38,7 @@ type Site struct {
 	SiteRouting
 
 	removedUplinkNames *[mesh.MaxUplinks]string // by vacant index; nil if there are none
+	tokenGeneration    uint64                   // counts the enrollments and cancellations, each of which voids the site's earlier tokens
 }
 
 // Uplink is one WAN link of a site. The zero value is a vacant element of Site.Uplinks.

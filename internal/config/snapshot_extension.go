@@ -31,6 +31,8 @@ const (
 	extensionAddressSpace = 7
 	// extensionSiteRouting is a list of: site ID, list of permitted prefix, route preference, list of (region name, route preference).
 	extensionSiteRouting = 20
+	// extensionTokenGenerations is a list of: site ID, token generation.
+	extensionTokenGenerations = 30
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
 	extensionUnconfirmedEdits = 255
 )
@@ -57,7 +59,7 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
 	data = v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
-	return v.appendSiteRouting(v.appendAddressSpace(data))
+	return v.appendTokenGenerations(v.appendSiteRouting(v.appendAddressSpace(data)))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -111,6 +113,8 @@ func (d *snapshotDecoder) readExtensions() {
 			d.readAddressSpace()
 		case extensionSiteRouting:
 			readList(d, len(d.builder.sites), d.readSiteRouting)
+		case extensionTokenGenerations:
+			readList(d, len(d.builder.sites), d.readTokenGeneration)
 		case extensionUnconfirmedEdits:
 			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/enrollment"
 	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
@@ -71,6 +72,7 @@ type Options struct {
 	OnFlowEvent func(flow.Event)
 	OnEvent     func(Event)
 
+	ReadWallClock  func() time.Time          // see replication.Options
 	IsNewMesh      bool                      // see replication.Options
 	PrepareVersion func(next *config.Config) // see replication.Options
 
@@ -101,6 +103,8 @@ type Gateway struct {
 	budget    *budget.Budget
 	copyMeter mesh.CopyMeter // the data plane, if it is one
 
+	enrollments *enrollment.Server
+
 	startTime        mesh.Time
 	planeAdvanceTime mesh.Time // when the configuration plane last ran
 }
@@ -126,7 +130,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Site: options.Site, Key: options.Key, Genesis: options.Genesis,
 		Storage: options.Storage, Executor: options.Executor, Random: random, Logger: options.Logger,
 		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState,
-		IsNewMesh: options.IsNewMesh, PrepareVersion: options.PrepareVersion,
+		ReadWallClock: options.ReadWallClock, IsNewMesh: options.IsNewMesh, PrepareVersion: options.PrepareVersion,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load configuration: %w", err)
@@ -144,6 +148,10 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g.prober, g.transport = g.shards.Prober(), g.shards.Transport()
+	g.enrollments = enrollment.NewServer(enrollment.Options{
+		Site: options.Site, Key: options.Key, Plane: g.plane, Sender: g.shards, Executor: options.Executor,
+		Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), ReadWallClock: options.ReadWallClock,
+	})
 	g.budget = budget.New(now, budget.Options{
 		BytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay), StartDate: options.StartDate,
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
@@ -211,6 +219,7 @@ func (g *Gateway) Advance(now mesh.Time) {
 	}
 	g.shards.SendTests(now)
 	g.flows.Advance(now)
+	g.enrollments.Advance(now)
 	g.advancePlane(now)
 	g.queries.Advance(now)
 	g.shards.FinishStep(now)

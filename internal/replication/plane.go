@@ -113,6 +113,9 @@ func (p *Plane) SetProvenEndpoints(endpoints [mesh.MaxUplinks]netip.AddrPort) {
 	}
 }
 
+// GetSnapshotEncoder calls gossip.Gossip.GetSnapshotEncoder.
+func (p *Plane) GetSnapshotEncoder() func() []byte { return p.gossip.GetSnapshotEncoder() }
+
 // CheckUpgrade calls gossip.Gossip.CheckUpgrade.
 func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
 

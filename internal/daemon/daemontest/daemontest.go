@@ -20,6 +20,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const (
@@ -56,12 +57,18 @@ func StartMesh(tb testing.TB, siteCount int, policies ...policy.Spec) []*Gateway
 // NewMesh returns the stopped gateways of configtest.NewInventory(siteCount), in site order.
 func NewMesh(tb testing.TB, siteCount int, policies ...policy.Spec) []*Gateway {
 	tb.Helper()
+	return NewMeshWithInventory(tb, configtest.NewInventory(siteCount), policies...)
+}
+
+// NewMeshWithInventory returns the stopped gateways of the installed sites of inventory.
+func NewMeshWithInventory(tb testing.TB, inventory config.InventorySpec, policies ...policy.Spec) []*Gateway {
+	tb.Helper()
 	// A random loopback subnet and port keep concurrent tests apart.
 	subnet, port := byte(128+rand.N(127)), uint16(10000+rand.N(20000))
-	inventory := configtest.NewInventory(siteCount)
 	for siteIndex, site := range inventory.Sites {
 		for index := range site.Uplinks {
-			site.Uplinks[index].Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, subnet, byte(siteIndex), byte(index + 1)}), port)
+			address := [4]byte{127, subnet, byte(siteIndex), byte(siteIndex>>8*mesh.MaxUplinks + index + 1)}
+			site.Uplinks[index].Endpoint = netip.AddrPortFrom(netip.AddrFrom4(address), port)
 		}
 	}
 	genesis, err := config.NewGenesis(inventory, policies)
@@ -69,7 +76,7 @@ func NewMesh(tb testing.TB, siteCount int, policies ...policy.Spec) []*Gateway {
 		tb.Fatal(err)
 	}
 	var gateways []*Gateway
-	for site := range genesis.Sites() {
+	for site := range genesis.InstalledSites() {
 		gateways = append(gateways, newGateway(tb, genesis, site))
 	}
 	return gateways

@@ -67,12 +67,21 @@ func Load(path string) (*Settings, error) {
 	if err != nil {
 		return nil, err
 	}
+	s, err := spec.resolve(baseDirectory)
+	if err != nil {
+		return nil, source.Locate(err)
+	}
+	return s, nil
+}
+
+// resolve validates spec, and applies the defaults.
+func (spec *fileSpec) resolve(baseDirectory string) (*Settings, error) {
 	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel, Forwarder: spec.Forwarder}
 	s.DisableRateControl = spec.RateControl != nil && !*spec.RateControl
 	s.DisableRedundancy = spec.Redundancy != nil && !*spec.Redundancy
 	s.MeteredCopyBytesPerDay = convertMeteredCopyCap(spec.MeteredCopiesPerDay)
-	err = cmp.Or(
-		s.setPaths(&spec, baseDirectory),
+	err := cmp.Or(
+		s.setPaths(spec, baseDirectory),
 		s.setHTTPListen(cmp.Or(spec.HTTPListen, "127.0.0.1:7471")),
 		setInterval(&s.TickInterval, "tick_interval", spec.TickInterval, CheckTickInterval),
 		setInterval(&s.IdleProbeInterval, "idle_probe_interval", spec.IdleProbeInterval, CheckIdleProbeInterval),
@@ -83,10 +92,7 @@ func Load(path string) (*Settings, error) {
 		s.setLANs(spec.LANs),
 		validateCleartextRoutes(spec.Forwarder.CleartextRoutes),
 	)
-	if err != nil {
-		return nil, source.Locate(err)
-	}
-	return s, nil
+	return s, err
 }
 
 // convertMeteredCopyCap returns Settings.MeteredCopyBytesPerDay for size, which is nil if the file omits it.

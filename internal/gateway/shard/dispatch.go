@@ -22,6 +22,10 @@ type Core interface {
 	// EncodeEarlyMessages yields what a new process of path.Site needs first on path. Each message is valid until the next.
 	EncodeEarlyMessages(now mesh.Time, path mesh.Path) iter.Seq[[]byte]
 
+	// AdmitEnrollmentPacket alone is called by a shard's thread. It reports whether HandleEnrollmentPacket should follow.
+	AdmitEnrollmentPacket(now mesh.Time, datagram mesh.Datagram) bool
+	HandleEnrollmentPacket(now mesh.Time, datagram mesh.Datagram)
+
 	HandlePathChange(change PathChange)
 	HandleTestPassed()
 	HandleUplinkChange(changeTime mesh.Time, uplink mesh.UplinkIndex, isUp bool)

@@ -127,6 +127,9 @@ func (s *Shard) Receive(now mesh.Time, datagram mesh.Datagram) {
 	// Any packet that names a site as its sender ends an isolation (P4), even one that starts no session.
 	if header, ok := wire.ParsePacketHeader(datagram.Payload); ok && s.set.options.Config.Site(header.Sender) != nil {
 		s.probes.RecordContact(now)
+	} else if header.IsEnrollment() {
+		s.set.passEnrollmentPacket(now, datagram)
+		return
 	}
 	if s.coreSilence < maxCoreSilence {
 		s.transport.Receive(now, datagram)

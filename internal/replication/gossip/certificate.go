@@ -69,11 +69,44 @@ func verifyCertificate(meshID config.Digest, certificate *wire.Certificate, trus
 	return fmt.Errorf("version %d has %d valid replica signatures, expected %d", certificate.Version, validCount, wire.ReplicaQuorum)
 }
 
-// verifyUpdate follows the key changes of update from the keys in current to its certificate.
+// TrustAnchor is the part of a version that suffices to verify the later ones.
+type TrustAnchor struct {
+	MeshID  config.Digest
+	Version uint64
+	Keys    wire.ReplicaKeys
+}
+
+// VerifySnapshot returns the certified version in a message that Gossip.GetSnapshotEncoder encoded.
+func (a TrustAnchor) VerifySnapshot(data []byte) (*config.Config, error) {
+	message, err := wire.ParseConfigMessage(data)
+	if err != nil {
+		return nil, err
+	}
+	update, ok := message.(*wire.Update)
+	if !ok || len(update.Snapshot) == 0 {
+		return nil, fmt.Errorf("message type %T, expected an update with a snapshot", message)
+	}
+	if err := a.verifyCertificates(update); err != nil {
+		return nil, err
+	}
+	base := certifiedVersion{config: config.NewEmpty()}
+	base.config.MeshID, base.config.Version = a.MeshID, a.Version-1
+	next, err := base.applyUpdate(update)
+	if err != nil {
+		return nil, err
+	}
+	return next.config, nil
+}
+
 func verifyUpdate(current *config.Config, update *wire.Update) error {
-	trustedKeys := GetReplicaKeys(current)
-	for _, certificate := range listNewCertificates(current.Version, update) {
-		if err := verifyCertificate(current.MeshID, certificate, &trustedKeys); err != nil {
+	return TrustAnchor{current.MeshID, current.Version, GetReplicaKeys(current)}.verifyCertificates(update)
+}
+
+// verifyCertificates follows the key changes of update from the keys of a to its certificate.
+func (a TrustAnchor) verifyCertificates(update *wire.Update) error {
+	trustedKeys := a.Keys
+	for _, certificate := range listNewCertificates(a.Version, update) {
+		if err := verifyCertificate(a.MeshID, certificate, &trustedKeys); err != nil {
 			return err
 		}
 		trustedKeys = certificate.Keys

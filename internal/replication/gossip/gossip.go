@@ -64,6 +64,8 @@ type Options struct {
 	Network  Network
 	Peers    Peers
 	Logger   *slog.Logger
+	// ReadWallClock serves only the leader's check of an enrollment token's expiry. If it is nil, no enrollment commits.
+	ReadWallClock func() time.Time
 	// IsNewMesh means that an operator has just created Genesis, so the replicas may form their first group without a command.
 	IsNewMesh bool
 	// PrepareVersion is called on the executor with each verified version, before that is stored and applied. It may be nil.
@@ -129,6 +131,15 @@ func (g *Gossip) SetCertificate(certificate wire.Certificate) {
 		signed.certificate = certificate
 		g.current = &signed
 	}
+}
+
+// GetSnapshotEncoder returns a function that encodes the active version for TrustAnchor.VerifySnapshot, on any goroutine.
+// It returns nil if that version has no signatures.
+func (g *Gossip) GetSnapshotEncoder() func() []byte {
+	if !g.IsSigned() {
+		return nil
+	}
+	return g.current.encodeSnapshot
 }
 
 // CheckUpgrade returns an error if the gateway has stopped applying versions, because they need a newer release.

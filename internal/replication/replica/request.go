@@ -171,8 +171,9 @@ func (s *editSubmission) proposeOrRefuse(now mesh.Time, m *member, err error) {
 
 // canRefuseUncommitted reports whether an invalid edit needs no log entry. If another copy of it may
 // still be proposed, and be valid by then, only a committed refusal guarantees that it never applies.
+// An enrollment gets no such guarantee: any hub can put it into other edits, whose refusals would fill the log.
 func (s *editSubmission) canRefuseUncommitted(err error) bool {
-	return s.request.IsOnlyCopy || errors.Is(err, config.ErrUnauthorized)
+	return s.request.IsOnlyCopy || s.edit.IsEnrollment() || errors.Is(err, config.ErrUnauthorized)
 }
 
 // refuse replies that the edit is invalid, once that is known to hold for the latest version.

@@ -110,6 +110,9 @@ func (m *member) startReview(now mesh.Time) {
 }
 
 func (s *editSubmission) finishReview(now mesh.Time, m *member, job *review) {
+	if job.err == nil {
+		job.err = m.replica.checkTokenExpiry(s.edit)
+	}
 	var unproven error
 	if job.err == nil {
 		unproven = m.checkReachability(now, job.previous, job.next)
@@ -127,4 +130,16 @@ func (s *editSubmission) finishReview(now mesh.Time, m *member, job *review) {
 		}
 		s.proposeOrRefuse(now, m, job.err)
 	}
+}
+
+func (r *Replica) checkTokenExpiry(edit *config.Edit) error {
+	for _, enrollment := range edit.ListEnrollments() {
+		if r.options.ReadWallClock == nil {
+			return errors.New("the leader has no clock by which to check the token's expiry")
+		}
+		if err := enrollment.Grant.CheckExpiry(r.options.ReadWallClock(), r.versions.Config().Site(r.options.Site).Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
