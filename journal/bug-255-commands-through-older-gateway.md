@@ -14,3 +14,5 @@ down to its base, at most 256 KiB for each round trip. A restore must skip every
 Nothing is lost, and the new command does it through the same gateway.
 
 **Tests.** `TestCommandsThroughAGatewayOfThePreviousRelease` had the first case as an expected failure. `TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease` has the second, and ends with the expected failure.
+
+**Closed.** What remained needed release 0.2, which [no longer takes part in a mesh](wire-versions.md). Its expected failures are gone.

@@ -21,3 +21,5 @@ unless it forges segments of the hosts' connection. Hosts can open more connecti
 
 `TestSecondReleaseAtTheClientKeepsAConnectionThatItsServerResumed` runs the program of a5dadaf and is the expected failure at the client. Two upgraded gateways pass.
 `TestEvictedConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` is that of the eviction. It checks the binding at a peer of wire version 2, not a5dadaf's verdict.
+
+**Closed.** What remained needed release 0.2, which [no longer takes part in a mesh](wire-versions.md). Its expected failures are gone.

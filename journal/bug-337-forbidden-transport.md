@@ -36,3 +36,5 @@ The functions are those of `a5dadaf`.
 
 **Test.** `TestFlowWithoutAnyPermittedPathIsSuspended` replaces the expected failure, and `TestSuspendedFlowCarriesNoPacketInEitherDirection` checks the forwarder.
 `TestSiteOfTheSecondReleaseSendsNoPacketOfASuspendedFlow` is the expected failure.
+
+**Closed.** What remained needed release 0.2, which [no longer takes part in a mesh](wire-versions.md). Its expected failures are gone.

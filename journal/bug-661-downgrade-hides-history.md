@@ -9,3 +9,5 @@
 **Open, no time.** Omitting the fields while they are empty would restore most minutes. It was not tried.
 
 **Test.** `TestSecondReleaseIsExpectedToSkipNewFlowRecords` is the expected failure.
+
+**Closed.** What remained needed release 0.2, which [no longer takes part in a mesh](wire-versions.md). Its expected failures are gone.
