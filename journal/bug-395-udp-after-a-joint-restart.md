@@ -36,3 +36,20 @@ It lost packets in plain use, because a flow held only 64 while it waited. It no
 | The write | 64 | 192, 413, 495 |
 | The sync | 64 | 1,402, 2,282, 2,460 |
 | The sync, and that of bug 303 | 1,024 | 0, 0 |
+
+## Closed: a denial fails closed
+
+The proof above stands, so the other execution now pays: a flow that first appears within a minute of a start that may have lost records needs both directions allowed (`forwarder/forgotten.go`).
+The sender's gateway asks only if a denial applies, and the other end's answer ends the doubt unless it has lost its records too. The doubt is stored in place of the initiator, so it outlasts the minute and a restart.
+
+| Option | Result |
+|---|---|
+| Doubt at the receiver too | Not built. A hub would drop the first packet of every new UDP flow under a one-way denial for a minute after its reboot |
+| Doubt after every start | Not built. A rolling upgrade restarts both ends, and loses nothing |
+| Doubt after a first start too | Not built. Every new mesh with a one-way denial would refuse UDP for a minute |
+| **Chosen:** doubt unless the runtime copy exists, or the mesh is under 15 minutes old and the gateway has no file | It covers a lost, full and stalled disk, which a reboot cannot tell from a good one |
+
+What remains: both data directories are lost within 15 minutes of `pathmesh init`, or the other end runs release 0.3, which never says that it has lost its records.
+
+`TestDenialEndsAFlowThatBothGatewaysForgot` was the expected failure. It asked whether the initiator's gateway had cut the flow off, which that gateway cannot know; it now asserts that no packet passes in either direction.
+`TestDenialEndsAUDPFlowThatBothGatewaysForgot` does so with real IPv4 and IPv6 packets, and fails with the previous program.

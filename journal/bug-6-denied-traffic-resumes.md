@@ -40,3 +40,9 @@ that clients use by default, and every other pair of ports is dropped. Probing t
 
 `TestServerWithAnEphemeralPortResumesNothingAfterAJointUpgrade` is the expected failure, and `TestClientWithAnEphemeralPortResumesAfterAJointUpgrade` its twin.
 `TestServerWithAnEphemeralPortResumesNothingThroughTheSecondRelease` is that beside a5dadaf.
+
+## Closed: a denial fails closed
+
+The guess from the ports went with wire version 2, so execution 1 is now the one that fails. Its hosts get a TCP reset once the other gateway has said that it does not know the connection either,
+because Linux treats an ICMP error on an established connection as transient and retransmits for 15 minutes. That also ends the stall of [bug 58](bug-58-low-client-port.md), whose expected failure now asserts the reset.
+`TestDeniedConnectionThatBothGatewaysForgotIsReset` checks both hosts with real IPv4 and IPv6 packets, and fails with the previous program.

@@ -32,7 +32,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial,
+		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial, IsNewMesh: d.isNewMesh,
 		CutOffFile:        filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
 		ConnectionFile:    filepath.Join(d.settings.DataDirectory, "connections.bin"),
 		InitiatorFile:     filepath.Join(d.settings.DataDirectory, "initiators.bin"),

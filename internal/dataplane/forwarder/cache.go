@@ -62,6 +62,8 @@ type forwardingState struct {
 	label     flowLabel
 	isRefused bool
 	isDenied  bool // by a policy; it overrides path
+	// needsReset marks a connection that is denied because neither gateway knows its initiator. Its host would otherwise wait for minutes.
+	needsReset bool
 }
 
 // forwardingPaths is the flow table's decision or, until a remote site's binding arrives, what its first packet showed of it.
@@ -71,12 +73,13 @@ type forwardingPaths struct {
 }
 
 // firstPacket is what the classifier needs of a flow's first packet, and its verdict.
-// The core's goroutine may correct initiator and isOriginKnown, under the mutex of the entry.
+// The core's goroutine may correct initiator, isOriginKnown and doubt, under the mutex of the entry.
 type firstPacket struct {
 	initiator     mesh.SiteID // opened the flow if isOriginKnown, and is otherwise the best guess
 	tcpSequence   uint32
 	isOriginKnown bool
-	isOpening     bool // see ippacket.Header
+	doubt         originDoubt // doubtNone if isOriginKnown
+	isOpening     bool        // see ippacket.Header
 	dscp          policy.DSCP
 	isMidstream   bool // it was TCP, and not the first SYN
 	isCritical    bool

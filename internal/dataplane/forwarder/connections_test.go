@@ -168,18 +168,14 @@ func TestRestartedGatewayRecoversTheInitiatorOfAnIdleConnection(t *testing.T) {
 }
 
 // Its packets equal those of a denied connection that its server resumes, so passing them would break the denial.
-func TestAllowedConnectionThatBothGatewaysForgotContinues(t *testing.T) {
+func TestAllowedConnectionThatBothGatewaysForgotIsReset(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.client, m.server)
 	m.server.openConnection(m.client, serverTuple.Reverse())
 	m.forgetConnection()
-	m.server.injectPackets(newPacket(serverTuple.Reverse(), ippacket.FlagACK))
-	m.waitUntil("a verdict", func() bool { return len(m.client.device.written)+len(m.server.device.written) > 0 })
-	var violation error
-	if len(m.client.device.written) == 0 {
-		violation = errors.New("the segment of an allowed connection was denied")
-	}
-	knownbug.ExpectFailure(t, 58, violation)
+	packet := newPacket(serverTuple.Reverse(), ippacket.FlagACK)
+	m.server.injectPackets(packet)
+	m.server.expectPackets(ippacket.NewTCPReset(packet))
 }
 
 // forgetConnection leaves both ends without a record, as the loss of both disks does.

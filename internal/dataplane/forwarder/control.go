@@ -123,6 +123,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	}
 	f.updateAddedPrefixes(now, previous, active)
 	f.expireInitiators(now)
+	f.endDoubtPeriod(now)
 	if !isCatchingUp && !f.isLANOpen.Load() {
 		f.restoreCutOffs(now)
 		f.control.openTime = now
@@ -185,6 +186,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 	f.closePreviousConnection(now, table, e)
 	wasUnbound := f.restoreUnboundInitiator(e)
+	f.assessDoubt(e)
 	f.restoreServiceSite(e)
 	if wasUnbound && e.path.Site == 0 {
 		if site, isRequired := f.findSessionSite(e); isRequired {
@@ -340,6 +342,7 @@ func (f *Forwarder) deleteEntry(now mesh.Time, table *flow.Table, e *entry) {
 		f.setPaths(e, mesh.Decision{}) // releases the packets that still wait
 	}
 	e.control.isDeleted = true
+	f.keepDoubt(now, e)
 	f.cache.deleteEntry(e)
 	f.releaseInitiator(now, e.key)
 }

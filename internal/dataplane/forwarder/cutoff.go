@@ -73,7 +73,7 @@ func (s *cutOffSet) saveChanges(now mesh.Time) {
 func (s *cutOffSet) listRecords() []cutOffRecord {
 	records := make([]cutOffRecord, 0, len(s.entries))
 	for e := range s.entries {
-		records = append(records, cutOffRecord{Key: e.key, Initiator: e.initiator})
+		records = append(records, cutOffRecord{Key: e.key, Initiator: e.getRecordedInitiator()})
 	}
 	return records
 }

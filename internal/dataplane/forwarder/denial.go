@@ -20,7 +20,7 @@ func (p firstPacket) isDeniedBy(active *config.Config, tuple policy.FiveTuple) b
 	if active.FindDenial(p.initiator, policy.DefaultID, tuple) != nil {
 		return true
 	}
-	return p.isOriginInDoubt() && isReverseDenied(active, tuple)
+	return p.needsBothDirections() && isReverseDenied(active, tuple)
 }
 
 // isOriginInDoubt reports whether either host may have opened the TCP connection. Its ports do not tell.
@@ -90,8 +90,8 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 	e.control.evaluatedVersion = active.Version
 	if isDenied := e.isDeniedBy(active, f.orientTuple(e.key, e.initiator)); isDenied != e.isDenied {
 		if e.control.isCutOff && !e.isTCP() { // The responder may send first now, and the denial may return.
-			e.confirmInitiator(e.initiator)
-			f.control.unbound.storeRecord(e.key, e.initiator)
+			e.keepInitiator()
+			f.control.unbound.storeRecord(e.key, e.getRecordedInitiator())
 		}
 		f.control.cutOffs.setMember(e, isDenied && e.control.isTracked)
 		e.mutex.Lock()
@@ -107,7 +107,14 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 func (e *entry) confirmInitiator(initiator mesh.SiteID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.initiator, e.isOriginKnown = initiator, true
+	e.initiator, e.isOriginKnown, e.doubt = initiator, true, doubtNone
+}
+
+// keepInitiator keeps a later binding from replacing the initiator of e, unless that is in doubt.
+func (e *entry) keepInitiator() {
+	if e.doubt == doubtNone {
+		e.confirmInitiator(e.initiator)
+	}
 }
 
 func (f *Forwarder) getOwner(info flow.Info) mesh.SiteID {

@@ -56,7 +56,7 @@ func (f *Forwarder) rerouteEntry(now mesh.Time, table *flow.Table, e *entry) boo
 		return false
 	}
 	e.control.isRerouted = true
-	e.confirmInitiator(e.initiator)
+	e.keepInitiator()
 	f.setPaths(e, mesh.Decision{})
 	f.reopenEntry(now, table, e)
 	return true

@@ -81,6 +81,7 @@ type testMesh struct {
 	sites               map[mesh.SiteID]*testSite
 	bindings            []func() // in flight
 	areBindingsDelayed  bool
+	isOld               bool   // so that a site without an InitiatorFile has lost it
 	copyDirectory       string // of the sites' InitiatorCopyFile, or empty
 	directory           string // of the sites' InitiatorFile, or empty
 }
@@ -105,7 +106,12 @@ func newTestMesh(t *testing.T) *testMesh {
 }
 
 func startTestMesh(t *testing.T, directory, copyDirectory string) *testMesh {
-	m := &testMesh{t: t, directory: directory, copyDirectory: copyDirectory, now: mesh.Time(time.Hour), sites: map[mesh.SiteID]*testSite{}}
+	return (&testMesh{t: t, directory: directory, copyDirectory: copyDirectory}).startSites()
+}
+
+func (m *testMesh) startSites() *testMesh {
+	t := m.t
+	m.now, m.sites = mesh.Time(time.Hour), map[mesh.SiteID]*testSite{}
 	m.config = configtest.Apply(t, configtest.New(t, 5),
 		configtest.NewOperation(t, config.ActionCreate, config.KindPolicy, "payment", "priority=0", "match.dst_ports=[8583]"))
 	m.hub, m.client, m.server = m.addSite(1), m.addSite(3), m.addSite(4)
@@ -122,7 +128,7 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 	})
 	s.Forwarder = Start(Options{
 		Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {},
-		InitiatorFile: m.getInitiatorPath(id), InitiatorCopyFile: m.getCopyPath(id),
+		InitiatorFile: m.getInitiatorPath(id), InitiatorCopyFile: m.getCopyPath(id), IsNewMesh: !m.isOld,
 	})
 	m.t.Cleanup(func() { _ = s.Close() })
 	for uplink := range mesh.UplinkIndex(2) {

@@ -59,6 +59,8 @@ type Options struct {
 	InitiatorFile string
 	// InitiatorCopyFile is a copy of it on a tmpfs, for a restart beside a full or stalled disk. It may be empty.
 	InitiatorCopyFile string
+	// IsNewMesh means that the mesh has just been created, so a missing InitiatorFile has not been lost.
+	IsNewMesh bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
 	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
 	// FindUnhealthyTime returns since when a remote site is unhealthy for service, unlike another, or 0. Advance calls it, unless it is nil.
@@ -73,18 +75,19 @@ type Options struct {
 
 // Forwarder moves packets between a Device and the mesh.
 type Forwarder struct {
-	options      Options
-	config       atomic.Pointer[config.Config]
-	isLANOpen    atomic.Bool // see Advance
-	ports        [mesh.MaxUplinks]atomic.Pointer[port]
-	uplinks      [mesh.MaxUplinks]uplinkState
-	cache        *flowCache
-	connections  *connectionSet
-	control      controlState
-	counters     counters
-	kernelDrops  kernelDrops
-	deviceOutput deviceOutput
-	validation   validationState
+	options        Options
+	config         atomic.Pointer[config.Config]
+	isLANOpen      atomic.Bool // see Advance
+	hasLostRecords atomic.Bool // see originDoubt
+	ports          [mesh.MaxUplinks]atomic.Pointer[port]
+	uplinks        [mesh.MaxUplinks]uplinkState
+	cache          *flowCache
+	connections    *connectionSet
+	control        controlState
+	counters       counters
+	kernelDrops    kernelDrops
+	deviceOutput   deviceOutput
+	validation     validationState
 
 	newEntries         workQueue[*entry]       // for Advance
 	divertedEntries    workQueue[*entry]       // for Advance; see entry.otherSender

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"cmp"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,10 @@ func (f *Forwarder) loadInitiators() {
 		return
 	}
 	state := &f.control.initiators
+	// Only the runtime copy is sure to have every record, because the disk may have been full or stalled.
+	_, fileErr := os.Stat(f.options.InitiatorFile)
+	_, copyErr := os.Stat(f.options.InitiatorCopyFile)
+	f.hasLostRecords.Store(copyErr != nil && (fileErr == nil || !f.options.IsNewMesh))
 	var err error
 	if state.file, err = readInitiatorFile(f.options.InitiatorFile, f.options.InitiatorCopyFile); err != nil {
 		f.options.Logger.Warn("the initiators of flows may be lost", "path", f.options.InitiatorFile, "error", err)
@@ -75,13 +80,13 @@ func (f *Forwarder) loadInitiators() {
 func (f *Forwarder) recordInitiator(e *entry) (changeNumber uint64) {
 	file := f.control.initiators.file
 	isNeeded := e.isTCP() == e.isOpening || e.isTCP() && e.isOriginKnown && e.control.serviceSite != 0
-	if file == nil || !isNeeded || e.isDenied && !e.control.isCutOff {
+	if file == nil || !isNeeded || e.isDenied && !e.control.isCutOff && e.doubt < doubtAtSender {
 		return 0
 	}
 	if e.initiator != f.options.Site && !e.isOriginKnown && !e.control.hasHadFlow && f.mayHaveOtherGateway(e) {
 		return 0 // Its first packet may be a reply to a flow of the other gateway.
 	}
-	return file.storeRecord(initiatorRecord{Key: e.key, Initiator: e.initiator, ServiceSite: e.control.serviceSite})
+	return file.storeRecord(initiatorRecord{Key: e.key, Initiator: e.getRecordedInitiator(), ServiceSite: e.control.serviceSite})
 }
 
 // restoreServiceSite gives the new entry e the site from which its first packet came, or else that of its record.
@@ -194,7 +199,7 @@ func (f *Forwarder) isUnsavedConnection(key flow.TupleKey) bool {
 // forgetInitiator deletes the record of key, unless a flow or unboundInitiators still has it.
 func (f *Forwarder) forgetInitiator(key flow.TupleKey) {
 	file, unbound := f.control.initiators.file, &f.control.unbound
-	if file != nil && f.cache.findKey(key) == nil && cmp.Or(unbound.newer[key], unbound.older[key]) == 0 {
+	if file != nil && f.cache.findKey(key) == nil && unbound.findInitiator(key) == 0 {
 		file.deleteKey(key)
 	}
 }

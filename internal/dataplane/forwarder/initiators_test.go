@@ -13,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 var udpTuple = policy.FiveTuple{Source: serverTuple.Source, Destination: serverTuple.Destination, Protocol: policy.ProtocolUDP}
@@ -35,7 +34,11 @@ func newRecordingMesh(t *testing.T, directory string) *testMesh {
 }
 
 func newCopyingMesh(t *testing.T, directory, copyDirectory string) *testMesh {
-	m := startTestMesh(t, directory, copyDirectory)
+	return startTestMesh(t, directory, copyDirectory).openLANs()
+}
+
+// openLANs lets the flow tables finish their restoration before the gateways pass packets.
+func (m *testMesh) openLANs() *testMesh {
 	m.client.isCatchingUp, m.server.isCatchingUp = true, true
 	m.advanceTime(restorationTime)
 	m.client.isCatchingUp, m.server.isCatchingUp = false, false
@@ -72,13 +75,6 @@ func TestDenialEndsAFlowWhoseGatewaysCrashedAfterItsFirstPacket(t *testing.T) {
 		t.Error(err)
 	}
 	m.server.expectDenial(m.client, newPacket(udpTuple.Reverse(), 0))
-}
-
-// The gateways have the same state and see the same packets as when the server's host opens a new flow, which is allowed.
-func TestDenialEndsAFlowThatBothGatewaysForgot(t *testing.T) {
-	m := newRecordingMesh(t, t.TempDir())
-	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
-	knownbug.ExpectFailure(t, 395, newRecordingMesh(t, t.TempDir()).checkLaterDenial())
 }
 
 func TestRestartKeepsTheInitiatorsOfAFullTable(t *testing.T) {

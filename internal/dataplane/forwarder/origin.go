@@ -32,6 +32,8 @@ const (
 	originUnknown origin = iota
 	originLocal
 	originRemote
+	// originForgotten is originUnknown from a gateway that may have lost the record. Release 0.3 never sends it, and reads it as originUnknown.
+	originForgotten
 )
 
 type originState uint8
@@ -101,7 +103,7 @@ func (f *Forwarder) updateAddedPrefixes(now mesh.Time, previous, active *config.
 // against a denial, because that site is not trusted to enforce it, except for mayHaveOpenedElsewhere.
 func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 	active, tuple := f.config.Load(), e.key.FiveTuple()
-	if e.isOriginKnown {
+	if e.isOriginKnown || e.doubt == doubtForLife {
 		return false
 	}
 	if e.initiator != f.options.Site {
@@ -111,7 +113,7 @@ func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 		return false
 	}
 	mayLackBinding := f.mayHaveOtherGateway(e) || now.Sub(f.control.openTime) < bindingTimeout
-	return e.isMidstream || tuple.Protocol != policy.ProtocolTCP && !e.control.isCutOff && mayLackBinding
+	return e.needsBothDirections() || tuple.Protocol != policy.ProtocolTCP && !e.control.isCutOff && mayLackBinding
 }
 
 // mayHaveOpenedElsewhere reports whether the remote site is believed if it says that the local host opened the flow through another gateway,
@@ -200,7 +202,7 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 // sendOriginQuery does nothing while e has no path. It returns false if e can get none.
 func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) bool {
 	path := cmp.Or(e.path, e.control.origin.arrivalPath)
-	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || f.mayHaveOtherGateway(e)) {
+	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || e.doubt == doubtAtSender || f.mayHaveOtherGateway(e)) {
 		switch {
 		case e.control.origin.hasOpenedFlow: // It was refused. A denied entry still waits for a binding.
 			return e.isDenied
@@ -235,8 +237,15 @@ func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originA
 	case answer.origin == originLocal && (e.initiator == f.options.Site || f.mayHaveOpenedElsewhere(e)):
 		e.control.origin.isForTakeover = e.control.origin.isForTakeover || e.initiator != f.options.Site
 		e.confirmInitiator(f.options.Site)
+	case answer.sender != 0:
+		e.resolveDoubt(answer.origin)
 	}
 	f.updateDenial(e, nil)
+	if answer.sender != 0 && e.isDenied && e.isOriginInDoubt() {
+		e.mutex.Lock()
+		e.needsReset = true
+		e.mutex.Unlock()
+	}
 	if e.isDenied || e.control.abandonedSite == 0 && (e.initiator == f.options.Site || answer.policy != policy.DefaultID) {
 		f.closeReplyFlow(now, table, e)
 	}
@@ -327,16 +336,19 @@ func (e *entry) claimAnswer(site mesh.SiteID) bool {
 // findOrigin answers the query of site about tuple, whose source is there. It confirms no guess that isDeniedBy would doubt.
 func (f *Forwarder) findOrigin(site mesh.SiteID, tuple policy.FiveTuple) (origin, policy.ID) {
 	key := flow.NewTupleKey(tuple.Reverse())
-	initiator, policyID := f.connections.findInitiator(key), policy.DefaultID
+	initiator, policyID, mayBeForgotten := f.connections.findInitiator(key), policy.DefaultID, f.hasLostRecords.Load()
 	if e := f.cache.findKey(key); e != nil {
 		e.mutex.Lock()
-		if e.isOriginKnown || !e.isDenied && !e.isMidstream {
+		mayBeForgotten = mayBeForgotten || e.doubt != doubtNone
+		if e.isOriginKnown || !e.isDenied && !e.isMidstream && (e.isOpening || !mayBeForgotten) {
 			initiator = e.initiator
 		}
 		policyID = cmp.Or(e.policyID, policyID)
 		e.mutex.Unlock()
 	}
 	switch {
+	case initiator == 0 && mayBeForgotten:
+		return originForgotten, policyID
 	case initiator == 0 || !f.config.Load().OwnsAddress(site, tuple.Source.Addr()):
 		return originUnknown, policy.DefaultID
 	case initiator == f.options.Site:

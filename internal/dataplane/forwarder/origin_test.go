@@ -21,7 +21,7 @@ func TestSharedLANCannotPassANewFlowAsAReply(t *testing.T) {
 	m.hub.decision = mesh.Decision{Path: mesh.Path{Site: 3}, Reason: mesh.ReasonWithinSLA}
 	packet := newPacket(serviceTuple.Reverse(), ippacket.FlagACK)
 	m.hub.injectPackets(packet)
-	m.hub.expectPackets(ippacket.NewProhibitedError(packet)) // at the answer, because no time passes
+	m.hub.expectPackets(ippacket.NewTCPReset(packet)) // at the answer, because no time passes
 	if sent, owned := m.hub.ReadStatistics().Sent.Packets, m.hub.table.OwnedCount(); sent != 0 || owned != 0 {
 		t.Errorf("the hub sent %d packets and owns %d flows, expected none", sent, owned)
 	}

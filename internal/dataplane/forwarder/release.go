@@ -78,7 +78,7 @@ func (w *releaser) releasePackets(e *entry) {
 		}
 		w.run.flush()
 		if state.isRefused && w.allowError(e.owner) {
-			w.reportRefusal(packets[0], state.isDenied)
+			w.reportRefusal(packets[0], &state)
 		}
 	}
 }
@@ -91,9 +91,11 @@ func (w *releaser) allowError(owner *host) bool {
 	return owner.errorLimiter.Allow() && w.errorLimiter.Allow()
 }
 
-func (f *Forwarder) reportRefusal(packet []byte, isDenied bool) {
+func (f *Forwarder) reportRefusal(packet []byte, state *forwardingState) {
 	newError := ippacket.NewUnreachableError
-	if isDenied {
+	if state.isDenied && state.needsReset {
+		newError = ippacket.NewTCPReset
+	} else if state.isDenied {
 		newError = ippacket.NewProhibitedError
 	}
 	if reply := newError(packet); reply != nil {

@@ -22,6 +22,11 @@ func (u *unboundInitiators) expireRecords(now mesh.Time) (expired map[flow.Tuple
 	return expired
 }
 
+// findInitiator returns 0 without a record.
+func (u *unboundInitiators) findInitiator(key flow.TupleKey) mesh.SiteID {
+	return cmp.Or(u.newer[key], u.older[key])
+}
+
 func (u *unboundInitiators) storeRecord(key flow.TupleKey, initiator mesh.SiteID) {
 	if len(u.newer) < maxInitiatorCount {
 		u.newer[key] = initiator
@@ -31,15 +36,15 @@ func (u *unboundInitiators) storeRecord(key flow.TupleKey, initiator mesh.SiteID
 func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
 	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedRemotely || e.isRefused && e.isOriginKnown) &&
 		now.Sub(e.control.activityTime) < idleTimeout/2 {
-		f.control.unbound.storeRecord(e.key, e.initiator)
+		f.control.unbound.storeRecord(e.key, e.getRecordedInitiator())
 	}
 }
 
 // restoreUnboundInitiator reports whether the new entry e continues such a flow.
 // A record admits no denied sender, because the other gateway may lack it.
 func (f *Forwarder) restoreUnboundInitiator(e *entry) bool {
-	initiator := cmp.Or(f.control.unbound.newer[e.key], f.control.unbound.older[e.key])
-	if initiator == 0 || e.isOriginKnown || e.wasDenied && initiator != e.initiator {
+	initiator := f.control.unbound.findInitiator(e.key)
+	if initiator == 0 || initiator >= forgottenInitiator || e.isOriginKnown || e.wasDenied && initiator != e.initiator {
 		return false
 	}
 	e.confirmInitiator(initiator)

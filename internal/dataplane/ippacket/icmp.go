@@ -3,7 +3,6 @@ package ippacket
 import (
 	"encoding/binary"
 	"net/netip"
-	"slices"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -13,7 +12,6 @@ import (
 
 const (
 	icmpHeaderSize = 8
-	hopLimit       = 64
 
 	// The maximum lengths of an error packet (RFC 1812, section 4.3.2.3; RFC 4443, section 2.4).
 	maxIPv4ErrorSize = 576
@@ -75,29 +73,15 @@ func newError(packet []byte, codes unreachableCodes) []byte {
 	if !header.Parse(packet) || header.IsICMPError || header.IsLaterFragment {
 		return nil
 	}
-	addresses := slices.Concat(header.Tuple.Destination.Addr().AsSlice(), header.Tuple.Source.Addr().AsSlice())
+	addresses := header.encodeReplyAddresses()
 	if header.Tuple.Source.Addr().Is4() {
-		return newIPv4Error(addresses, packet, codes.ipv4)
+		message := newICMPMessage(byte(ipv4.ICMPTypeDestinationUnreachable), codes.ipv4, packet, maxIPv4ErrorSize-ipv4.HeaderLen)
+		binary.BigEndian.PutUint16(message[2:], ^sumWords(0, message))
+		return newPacket(addresses, policy.ProtocolICMP, message)
 	}
-	return newIPv6Error(addresses, packet, codes.ipv6)
-}
-
-func newIPv4Error(addresses, packet []byte, code byte) []byte {
-	message := newICMPMessage(byte(ipv4.ICMPTypeDestinationUnreachable), code, packet, maxIPv4ErrorSize-ipv4.HeaderLen)
-	binary.BigEndian.PutUint16(message[2:], ^sumWords(0, message))
-	header := append([]byte{0: ipv4.Version<<4 | ipv4.HeaderLen/4, 8: hopLimit, 9: byte(policy.ProtocolICMP), 11: 0}, addresses...)
-	binary.BigEndian.PutUint16(header[2:], uint16(len(header)+len(message)))
-	binary.BigEndian.PutUint16(header[10:], ^sumWords(0, header))
-	return append(header, message...)
-}
-
-func newIPv6Error(addresses, packet []byte, code byte) []byte {
-	message := newICMPMessage(byte(ipv6.ICMPTypeDestinationUnreachable), code, packet, maxIPv6ErrorSize-ipv6.HeaderLen)
-	pseudoHeaderSum := sumWords(uint16(len(message))+uint16(policy.ProtocolICMPv6), addresses)
-	binary.BigEndian.PutUint16(message[2:], ^sumWords(pseudoHeaderSum, message))
-	header := append([]byte{0: ipv6.Version << 4, 6: byte(policy.ProtocolICMPv6), 7: hopLimit}, addresses...)
-	binary.BigEndian.PutUint16(header[4:], uint16(len(message)))
-	return append(header, message...)
+	message := newICMPMessage(byte(ipv6.ICMPTypeDestinationUnreachable), codes.ipv6, packet, maxIPv6ErrorSize-ipv6.HeaderLen)
+	binary.BigEndian.PutUint16(message[2:], computeChecksum(addresses, policy.ProtocolICMPv6, message))
+	return newPacket(addresses, policy.ProtocolICMPv6, message)
 }
 
 func newICMPMessage(messageType, code byte, quoted []byte, maxSize int) []byte {
