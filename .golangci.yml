@@ -164,6 +164,7 @@ linters:
             - pathmesh.example/pathmesh/internal/config
             - pathmesh.example/pathmesh/internal/dataplane
             - pathmesh.example/pathmesh/internal/routing/flow
+            - pathmesh.example/pathmesh/internal/routing/rib
             - pathmesh.example/pathmesh/internal/routing/pathgroup
             - pathmesh.example/pathmesh/internal/sys
             - pathmesh.example/pathmesh/internal/transport

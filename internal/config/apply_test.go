@@ -108,7 +108,7 @@ func checkUplinkIndexes(t *testing.T, version *config.Config, expectedLastNames 
 func TestRevokedSiteDisappearsFromEveryIndex(t *testing.T) {
 	next := applyText(t, newTestConfig(t), "delete site site-7")
 	key := configtest.SiteKey(7).Public()
-	_, isRouted := next.LookupDestination(netip.MustParseAddr("10.0.7.1"))
+	_, isRouted := next.StaticRoutes().Lookup(netip.MustParseAddr("10.0.7.1"))
 	if isRouted || next.SiteByName("site-7") != nil || next.SiteByPublicKey(key) != nil || next.SiteByExchangeKey(key.Exchange) != nil ||
 		next.SiteCount() != 6 || !slices.Equal(next.ServiceByName("edge").Sites, []mesh.SiteID{6}) {
 		t.Error("the revoked site is still routed, indexed, counted or part of a service")

@@ -28,7 +28,7 @@ func (v *inventory) finalize(base *inventory) error {
 	}
 	v.indexSites()
 	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(),
-		v.checkPreferenceRegions(), v.updateRoutes(base))
+		v.checkPreferenceRegions(), v.checkPermittedPrefixesAreGuarded(), v.updateRoutes(base))
 }
 
 func (v *inventory) updateInventoryDigest() error {

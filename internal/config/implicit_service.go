@@ -34,6 +34,9 @@ type implicitService struct {
 // Get returns the service with id, or nil.
 func (s ImplicitServices) Get(id mesh.ServiceID) *Service { return s.entries[id].service }
 
+// Len returns the number of services.
+func (s ImplicitServices) Len() int { return len(s.entries) }
+
 // All iterates over the services in ID order.
 func (s ImplicitServices) All() iter.Seq[*Service] {
 	return func(yield func(*Service) bool) {

@@ -161,20 +161,6 @@ func (v *inventory) MayHaveManyPeers(id mesh.SiteID) bool {
 	return v.IsHub(id)
 }
 
-// LookupDestination returns the site or service with the longest prefix that contains address.
-func (v *inventory) LookupDestination(address netip.Addr) (mesh.Destination, bool) {
-	return v.routes.Lookup(address.Unmap())
-}
-
-// OwnsAddress reports whether address is routed to site or to a service that site serves.
-func (v *inventory) OwnsAddress(site mesh.SiteID, address netip.Addr) bool {
-	destination, ok := v.LookupDestination(address)
-	if destination.Service != 0 {
-		return slices.Contains(v.Service(destination.Service).Sites, site)
-	}
-	return ok && destination.Site == site
-}
-
 // HasSameInventory reports whether other has the same sites, services, carriers and operators.
 func (v *inventory) HasSameInventory(other *Config) bool {
 	return v.inventoryDigest == other.inventoryDigest

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 func TestNewGenesisErrorsNameTheField(t *testing.T) {
@@ -40,7 +41,7 @@ func TestAddressBelongsToLongestPrefix(t *testing.T) {
 	} {
 		var owners []mesh.SiteID
 		for site := range version.Sites() {
-			if version.OwnsAddress(site.ID, netip.MustParseAddr(address)) {
+			if rib.NewStaticTable(version).OwnsAddress(site.ID, netip.MustParseAddr(address)) {
 				owners = append(owners, site.ID)
 			}
 		}

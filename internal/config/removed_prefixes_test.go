@@ -104,7 +104,7 @@ func TestGuardedAddressesMatchModelWhicheverVersionsAreSkipped(t *testing.T) {
 			for octet := range byte(8) {
 				address := netip.AddrFrom4([4]byte{10, 9, 0, octet})
 				hasAddress := func(prefix netip.Prefix) bool { return prefix.Contains(address) }
-				_, isRouted := current.LookupDestination(address)
+				_, isRouted := current.StaticRoutes().Lookup(address)
 				isGuarded[address] = isRouted || isGuarded[address] && (!isRelease || !hasAddress(prefixes[0]))
 				if actual := slices.ContainsFunc(gatewayPrefixes, hasAddress); isApplied && actual != isGuarded[address] {
 					r.Fatalf("after %q, %v is guarded: %v, expected %v", text, address, actual, isGuarded[address])

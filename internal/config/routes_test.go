@@ -35,6 +35,8 @@ func TestPrefixAtSeveralSitesNeedsPreference(t *testing.T) {
 		"update site site-6 route_preference_by_region.north=1":                  `region "north", which no site has`,
 		"update site site-6 route_preference_by_region.region-1=high":            "16-bit integer",
 		"update site site-6 permitted_prefixes=10.64.0.1/16":                     "host bits",
+		"update site site-6 permitted_prefixes=10.64.0.0/16":                     "need an address_space",
+		"update site site-6 permitted_prefixes=0.0.0.0/0":                        "is a default route",
 	} {
 		_, err := base.Apply(configtest.SignEdit(t, base, "edit", configtest.ParseOperations(t, text)...))
 		if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
@@ -73,7 +75,7 @@ func TestRegionOverridesRoutePreference(t *testing.T) {
 
 // A decoded snapshot builds its routes from nothing, so it is the reference for the incremental update.
 func TestEditsUpdateRoutesLikeRebuild(t *testing.T) {
-	base := configtest.ApplyText(t, configtest.New(t, 9), "update site site-6 route_preference=1 permitted_prefixes=10.64.0.0/16",
+	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 9), "update site site-6 route_preference=1 permitted_prefixes=10.64.0.0/16",
 		"update site site-7 route_preference_by_region.region-1=2")
 	prefixes := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"10.9.0.0/16", "10.9.1.0/24", "10.9.2.0/24", "10.9.3.0/24"}), 1, 3, rapid.ID)
 	rapid.Check(t, func(r *rapid.T) {

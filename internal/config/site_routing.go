@@ -30,7 +30,7 @@ type SiteRouting struct {
 	RoutePreferenceByRegion map[string]RoutePreference
 }
 
-// PermitsRoute reports whether the site may announce prefix. A permitted default route covers only default routes.
+// PermitsRoute reports whether the site may announce prefix.
 func (r *SiteRouting) PermitsRoute(prefix netip.Prefix) bool {
 	return slices.ContainsFunc(r.PermittedPrefixes, func(permitted netip.Prefix) bool { return CoversPrefix(permitted, prefix) })
 }
@@ -55,11 +55,24 @@ func (r *SiteRouting) isZero() bool {
 }
 
 func (r *SiteRouting) validate() error {
-	if count := len(r.PermittedPrefixes); count > maxPermittedPrefixCount {
-		return yamlfile.Errorf("permitted_prefixes", "permitted_prefixes has %d entries, expected at most %d; one range covers all routes within it",
-			count, maxPermittedPrefixCount)
+	return validateRanges("permitted_prefixes", r.PermittedPrefixes, maxPermittedPrefixCount)
+}
+
+// checkPermittedPrefixesAreGuarded keeps learned routes within the guarded address space, which every gateway routes to its
+// forwarder. Elsewhere, a gateway that has not heard of a route would send its packets unencrypted.
+func (v *inventory) checkPermittedPrefixesAreGuarded() error {
+	for site := range v.Sites() {
+		for index, prefix := range site.PermittedPrefixes {
+			path := yamlfile.IndexPath(formatEntryPath("sites", site.ID)+".permitted_prefixes", index)
+			if v.addressSpace.declared == nil {
+				return yamlfile.Errorf(path, "permitted_prefixes of site %q need an address_space; see 'pathmesh address-space'", site.Name)
+			}
+			if v.addressSpace.unguarded != nil && v.addressSpace.unguarded.OverlapsPrefix(prefix) {
+				return yamlfile.Errorf(path, "permitted prefix %v of site %q overlaps the unguarded_prefixes", prefix, site.Name)
+			}
+		}
 	}
-	return policy.ValidatePrefixes("permitted_prefixes", r.PermittedPrefixes)
+	return nil
 }
 
 // checkPreferenceRegions returns an error for a key of RoutePreferenceByRegion that is no region, or the same one as another key.

@@ -64,7 +64,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	})
 	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
-		dataPlane.Advance(now, g.Flows(), g.Config(), isCatchingUp(g))
+		dataPlane.Advance(now, g.Flows(), g.RouteTable(), isCatchingUp(g))
 		for _, site := range codec.TakeRekeyRequests() {
 			g.Transport().RequestRekey(now, site)
 		}

@@ -108,7 +108,8 @@ func (m *serviceManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	m.reconcileTime, m.isLANClosed = now, m.daemon.settings.Forwarder.Enabled && isCatchingUp(g)
 	previousStates := m.states
 	m.states = make(map[mesh.ServiceID]apiserver.ServiceStatus)
-	for service := range m.config.Services() {
+	// An implicit service has no name and no prefixes, so only a gateway that is catching up withdraws from it.
+	for _, service := range slices.AppendSeq(slices.Collect(m.config.Services()), m.config.ImplicitServices().All()) {
 		if !slices.Contains(service.Sites, m.daemon.site) {
 			continue
 		}

@@ -25,7 +25,7 @@ func newSourceTuple(destination string) policy.FiveTuple {
 // openLeasedTuple does not wait for the decision.
 func (f *fixture) openLeasedTuple(node *gatewaytest.Node, tuple policy.FiveTuple, policyName string, lease flow.Lease) flow.ID {
 	f.tb.Helper()
-	destination, _ := node.Config().LookupDestination(tuple.Destination.Addr())
+	destination, _ := node.RouteTable().LookupDestination(tuple.Destination.Addr())
 	info, err := node.Flows().Open(f.Now, flow.Request{
 		Destination: destination, Policy: node.Config().Policies.ByName(policyName), Tuple: tuple, Lease: lease, Urgency: mesh.Urgent,
 	})

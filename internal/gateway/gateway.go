@@ -27,6 +27,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/routing/steering"
 )
@@ -100,6 +101,7 @@ type Gateway struct {
 	prober    *probe.Prober
 	steering  *steering.Steering
 	flows     *flow.Table
+	routes    *rib.RIB
 	budget    *budget.Budget
 	copyMeter mesh.CopyMeter // the data plane, if it is one
 
@@ -156,6 +158,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		BytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay), StartDate: options.StartDate,
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
 	})
+	g.routes = rib.New(active)
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
@@ -170,7 +173,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	}
 	g.flows = flow.NewTable(now, flow.Options{
 		Storage: options.Storage, LogCopies: logCopies, Executor: options.Executor,
-		Site: options.Site, Key: options.Key, Config: active, Random: source,
+		Site: options.Site, Key: options.Key, Config: g.RouteTable(), Random: source,
 		Selector: (*lockingSelector)(g), Sender: g.transport, Router: g.shards, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})
 	g.steering.SetFlowTable(g.flows)
@@ -268,11 +271,12 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
 }
 
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
+	g.routes.SetConfig(next)
 	g.shards.Lock()
 	g.shards.SetConfig(now, next, g.plane.SnapshotFormerEndpoints())
 	g.steering.SetConfig(now, next)
 	g.shards.Unlock()
-	g.flows.SetConfig(now, next)
+	g.flows.SetConfig(now, g.RouteTable())
 	g.setStandingProbes(next)
 	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
 }

@@ -54,7 +54,7 @@ func (d *detector) checkSharedRoute(prefix netip.Prefix, id mesh.SiteID) {
 // checkPermittedPrefixes reports each new range within which site could announce a part of another destination's prefix.
 func (d *detector) checkPermittedPrefixes(site *config.Site) {
 	for _, permitted := range site.PermittedPrefixes {
-		if former := d.previous.Site(site.ID); former != nil && former.PermitsRoute(permitted) || config.IsDefaultRoute(permitted) {
+		if former := d.previous.Site(site.ID); former != nil && former.PermitsRoute(permitted) {
 			continue
 		}
 		isForeign := func(owner mesh.Destination) bool {

@@ -53,8 +53,8 @@ func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchi
 		options.bindings = o.ListBindings(active)
 		options.listPeerEndpoints = func(bindingIndex int) []netip.Addr { return listPeerEndpoints(active, o.Site, bindingIndex) }
 		options.isSitePrefix = func(part netip.Prefix) bool {
-			prefix, _, _ := active.LookupRoute(newHostPrefix(part.Addr()))
-			return !config.IsDefaultRoute(prefix) && prefix.Bits() <= part.Bits() && active.OwnsAddress(o.Site, part.Addr())
+			prefix, destination, _ := active.LookupRoute(newHostPrefix(part.Addr()))
+			return !config.IsDefaultRoute(prefix) && prefix.Bits() <= part.Bits() && slices.Contains(active.ListDestinationSites(destination), o.Site)
 		}
 		options.isSiteAddress = func(address netip.Addr) bool { return options.isSitePrefix(newHostPrefix(address)) }
 	}

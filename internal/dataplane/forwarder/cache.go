@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // flowCache maps tuples, with the local address as source, to paths. It is safe for concurrent use.
@@ -235,7 +235,7 @@ func (c *flowCache) countEntries() int { return int(c.quotas.usage[resourceEntri
 
 // ensureEntry returns the entry for tuple. A new entry starts with path and is passed to Advance.
 // If the sender of the packet with header may not open one, it counts a drop and returns nil.
-func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, header *ippacket.Header, paths forwardingPaths) *entry {
+func (f *Forwarder) ensureEntry(active *rib.Table, tuple policy.FiveTuple, header *ippacket.Header, paths forwardingPaths) *entry {
 	key, sender := flow.NewTupleKey(tuple), cmp.Or(paths.path.Site, f.options.Site)
 	existing, isNewFlow := f.cache.findKey(key), true
 	if existing != nil {
@@ -265,7 +265,7 @@ func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, h
 }
 
 // classifyPacket judges the flow with key by a packet with header from sender.
-func (f *Forwarder) classifyPacket(active *config.Config, key flow.TupleKey, header *ippacket.Header, sender mesh.SiteID) firstPacket {
+func (f *Forwarder) classifyPacket(active *rib.Table, key flow.TupleKey, header *ippacket.Header, sender mesh.SiteID) firstPacket {
 	first := firstPacket{
 		initiator: sender, isOriginKnown: header.IsOpening, isOpening: header.IsOpening, tcpSequence: header.TCPSequence,
 		dscp: header.DSCP, isMidstream: header.Tuple.Protocol == policy.ProtocolTCP && !header.IsOpening,
@@ -302,7 +302,7 @@ func (f *Forwarder) matchOpening(e *entry, header *ippacket.Header, sender mesh.
 }
 
 // selectPolicy classifies tuple. The server of an unknown connection may send first, so then the reverse tuple is tried too.
-func (p firstPacket) selectPolicy(active *config.Config, tuple policy.FiveTuple) *policy.Policy {
+func (p firstPacket) selectPolicy(active *rib.Table, tuple policy.FiveTuple) *policy.Policy {
 	selected := active.Classify(p.initiator, tuple, p.dscp)
 	if p.isOriginInDoubt() && selected == active.Policies.Default() {
 		responder, _ := active.LookupDestination(tuple.Destination.Addr())

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
@@ -23,7 +24,7 @@ var highPortTuple = replacePort(serverTuple, 50051)
 func (m *testMesh) applyEdit(operation string) {
 	m.config = configtest.Apply(m.t, m.config, configtest.ParseOperations(m.t, operation)...)
 	for _, s := range m.sites {
-		s.table.SetConfig(m.now, m.config)
+		s.table.SetConfig(m.now, rib.NewStaticTable(m.config))
 	}
 	m.advanceTime(2 * sweepInterval)
 }

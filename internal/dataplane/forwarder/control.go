@@ -3,10 +3,10 @@ package forwarder
 import (
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -116,10 +116,10 @@ func (f *Forwarder) findEventEntry(event *flow.Event) *entry {
 //
 // While isCatchingUp, active may lack a denial or a revocation that the gateway once applied,
 // so no packet passes to or from the LAN (P2). It must not become true again.
-func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Config, isCatchingUp bool) {
+func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *rib.Table, isCatchingUp bool) {
 	previous := f.config.Swap(active)
-	if previous != active {
-		f.configureUplinks(active)
+	if previous.Config != active.Config {
+		f.configureUplinks(active.Config)
 	}
 	f.updateAddedPrefixes(now, previous, active)
 	f.expireInitiators(now)
@@ -254,7 +254,7 @@ func (f *Forwarder) adoptFlow(now mesh.Time, table *flow.Table, e *entry, curren
 func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	request := newFlowRequest(active, tuple)
-	request.Classify = func(version *config.Config) (mesh.Destination, *policy.Policy) {
+	request.Classify = func(version *rib.Table) (mesh.Destination, *policy.Policy) {
 		destination, _ := version.LookupDestination(tuple.Destination.Addr())
 		if id := e.control.origin.policy; e.control.origin.isForTakeover && id != policy.DefaultID {
 			return destination, version.ResolvePolicy(f.options.Site, id)
@@ -275,7 +275,7 @@ func newLease(timeout time.Duration) flow.Lease {
 }
 
 // newFlowRequest returns a request for the destination of tuple, without a policy and a tuple.
-func newFlowRequest(active *config.Config, tuple policy.FiveTuple) flow.Request {
+func newFlowRequest(active *rib.Table, tuple policy.FiveTuple) flow.Request {
 	destination, _ := active.LookupDestination(tuple.Destination.Addr())
 	return flow.Request{Destination: destination, Lease: newLease(idleTimeout), Urgency: mesh.Urgent, SupportsSecondPath: true}
 }
@@ -472,7 +472,7 @@ func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry
 	}
 }
 
-func selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
+func selectIdleTimeout(active *rib.Table, info flow.Info, latest activity) time.Duration {
 	tuple := info.Tuple.FiveTuple()
 	if tuple.Protocol == policy.ProtocolTCP && latest.isEstablished() &&
 		(info.Service != 0 || isSharedAddress(active, tuple) || isReverseDenied(active, tuple)) {

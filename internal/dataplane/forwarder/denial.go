@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"net/netip"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // A flow is judged in the direction of its first packet, and the verdict holds for both directions.
@@ -16,7 +16,7 @@ import (
 
 // isDeniedBy reports whether active denies the flow. tuple has its source at p.initiator.
 // If that may be its server, both directions must be allowed.
-func (p firstPacket) isDeniedBy(active *config.Config, tuple policy.FiveTuple) bool {
+func (p firstPacket) isDeniedBy(active *rib.Table, tuple policy.FiveTuple) bool {
 	if active.FindDenial(p.initiator, policy.DefaultID, tuple) != nil {
 		return true
 	}
@@ -27,13 +27,13 @@ func (p firstPacket) isDeniedBy(active *config.Config, tuple policy.FiveTuple) b
 func (p firstPacket) isOriginInDoubt() bool { return p.isMidstream && !p.isOriginKnown }
 
 // isReverseDenied reports whether the destination of tuple could not open the flow, at one of its sites or more.
-func isReverseDenied(active *config.Config, tuple policy.FiveTuple) bool {
+func isReverseDenied(active *rib.Table, tuple policy.FiveTuple) bool {
 	denial, _ := judgeReverse(active, tuple)
 	return denial != nil
 }
 
 // judgeReverse returns the verdicts on the flow if the destination of tuple opened it. They can differ between the sites of a service.
-func judgeReverse(active *config.Config, tuple policy.FiveTuple) (firstDenial *policy.Policy, isAllowed bool) {
+func judgeReverse(active *rib.Table, tuple policy.FiveTuple) (firstDenial *policy.Policy, isAllowed bool) {
 	if !active.Policies.HasDenials() {
 		return nil, true
 	}
@@ -45,7 +45,7 @@ func judgeReverse(active *config.Config, tuple policy.FiveTuple) (firstDenial *p
 }
 
 // listSitesOfAddress returns the site of address, which is 0 if it has none, or the sites of its service.
-func listSitesOfAddress(active *config.Config, address netip.Addr) []mesh.SiteID {
+func listSitesOfAddress(active *rib.Table, address netip.Addr) []mesh.SiteID {
 	destination, _ := active.LookupDestination(address)
 	if destination.Service != 0 {
 		return active.Service(destination.Service).Sites
@@ -59,7 +59,7 @@ func (f *Forwarder) mayOpenLocally(e *entry) bool {
 }
 
 // isErrorDenied judges an ICMP error from site. It shares the verdict of the flow that it reports on, if that is known and leads to site.
-func (f *Forwarder) isErrorDenied(active *config.Config, site mesh.SiteID, header *ippacket.Header, packet []byte) bool {
+func (f *Forwarder) isErrorDenied(active *rib.Table, site mesh.SiteID, header *ippacket.Header, packet []byte) bool {
 	if !active.Policies.HasDenials() {
 		return false
 	}

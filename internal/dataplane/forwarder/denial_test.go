@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // denyClient activates, at sites alone, a version that denies the flows from the client's site to the server's.
@@ -23,7 +24,7 @@ func (m *testMesh) denyClient(sites ...*testSite) {
 func (m *testMesh) activateVersion(version *config.Config, sites ...*testSite) {
 	for _, s := range sites {
 		s.version = version
-		s.table.SetConfig(m.now, version)
+		s.table.SetConfig(m.now, rib.NewStaticTable(version))
 	}
 	m.advanceCores()
 }

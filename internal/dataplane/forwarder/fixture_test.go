@@ -20,6 +20,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -123,7 +124,7 @@ func (m *testMesh) startSites() *testMesh {
 func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 	s := &testSite{mesh: m, device: &memoryDevice{batches: make(chan [][]byte), written: make(chan []byte, 1024)}}
 	s.table = flow.NewTable(m.now, flow.Options{
-		Site: id, Config: m.config, Random: rand.NewPCG(uint64(id), 0), Selector: s, Sender: s, Router: s,
+		Site: id, Config: rib.NewStaticTable(m.config), Random: rand.NewPCG(uint64(id), 0), Selector: s, Sender: s, Router: s,
 		OnEvent: func(event flow.Event) { s.HandleFlowEvent(event) },
 	})
 	s.Forwarder = Start(Options{
@@ -157,7 +158,7 @@ func (m *testMesh) advanceCores() {
 	for _, s := range m.sites {
 		s.table.RetryPending(m.now)
 		s.table.Advance(m.now)
-		s.Advance(m.now, s.table, cmp.Or(s.version, m.config), s.isCatchingUp)
+		s.Advance(m.now, s.table, rib.NewStaticTable(cmp.Or(s.version, m.config)), s.isCatchingUp)
 	}
 }
 

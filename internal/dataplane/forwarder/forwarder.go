@@ -27,6 +27,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
@@ -76,7 +77,7 @@ type Options struct {
 // Forwarder moves packets between a Device and the mesh.
 type Forwarder struct {
 	options        Options
-	config         atomic.Pointer[config.Config]
+	config         atomic.Pointer[rib.Table]
 	isLANOpen      atomic.Bool // see Advance
 	hasLostRecords atomic.Bool // see originDoubt
 	ports          [mesh.MaxUplinks]atomic.Pointer[port]
@@ -119,7 +120,7 @@ func Start(options Options) *Forwarder {
 	f.initializeControl()
 	f.loadConnections()
 	f.loadInitiators()
-	f.config.Store(options.Config)
+	f.config.Store(rib.NewStaticTable(options.Config))
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
 		f.workers.Go(func() { f.runScheduler(ctx, index) })

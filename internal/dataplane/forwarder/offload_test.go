@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // batchRecorder is a Device that records the number of packets in each write.
@@ -46,7 +47,7 @@ func TestTunnelPacketsAreNotCoalesced(t *testing.T) {
 	for destination, expected := range map[string][]int{"10.0.4.2:4789": {1, 1}, "10.0.4.2:443": {2}} {
 		device := new(batchRecorder)
 		f := &Forwarder{options: Options{Site: 4, Device: device, Wake: func() {}}, cache: newFlowCache(testMaxFlows)}
-		f.config.Store(m.config)
+		f.config.Store(rib.NewStaticTable(m.config))
 		f.isLANOpen.Store(true)
 		worker := &ingress{Forwarder: f, opener: m.server.options.Codec.NewOpener()}
 		worker.buffers = [][]byte{make([]byte, DefaultMTU), make([]byte, DefaultMTU)}

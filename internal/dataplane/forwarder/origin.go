@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // Under a one-way denial, the verdict on a flow depends on which host opened it. A gateway that missed its first packet,
@@ -65,7 +65,7 @@ type originAnswer struct {
 }
 
 // isSharedAddress reports whether another gateway may carry the packets to a local address.
-func isSharedAddress(active *config.Config, tuple policy.FiveTuple) bool {
+func isSharedAddress(active *rib.Table, tuple policy.FiveTuple) bool {
 	destination, _ := active.LookupDestination(tuple.Source.Addr())
 	return destination.Service != 0 && len(active.Service(destination.Service).Sites) > 1
 }
@@ -85,11 +85,11 @@ type addedPrefix struct {
 }
 
 // updateAddedPrefixes keeps those of the last idleTimeout. It takes the configurations before and after an Advance.
-func (f *Forwarder) updateAddedPrefixes(now mesh.Time, previous, active *config.Config) {
+func (f *Forwarder) updateAddedPrefixes(now mesh.Time, previous, active *rib.Table) {
 	added := &f.control.addedPrefixes
 	*added = slices.DeleteFunc(*added, func(other addedPrefix) bool { return now.Sub(other.time) >= idleTimeout })
 	local := active.Site(f.options.Site)
-	if previous == active || local == nil || !f.isLANOpen.Load() {
+	if previous.Config == active.Config || local == nil || !f.isLANOpen.Load() {
 		return
 	}
 	for _, prefix := range local.Prefixes {

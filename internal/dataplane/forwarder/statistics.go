@@ -96,7 +96,7 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
 	}
-	for index, uplink := range listUplinks(f.config.Load(), f.options.Site) {
+	for index, uplink := range listUplinks(f.config.Load().Config, f.options.Site) {
 		drops, shaperRate := f.uplinks[index].readStatistics()
 		statistics.Drops[DropUplinkQueue] += drops.Uplink
 		statistics.Drops[DropRateLimit] += drops.Path

@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 const addDenial = "create policy blocked action=deny match.dst_ports=[23]"
@@ -21,7 +22,7 @@ func TestOwnerLearnsOfADenialThatItSkipped(t *testing.T) {
 		network.partition()
 		remote.SetConfig(network.now, configtest.ApplyText(t, network.config, addDenial))
 		network.runFor(outageDuration)
-		reverted := configtest.ApplyText(t, remote.config, "delete policy blocked")
+		reverted := configtest.ApplyText(t, remote.config.Config, "delete policy blocked")
 		remote.SetConfig(network.now, reverted)
 		owner.SetConfig(network.now, reverted)
 		network.heal()
@@ -67,7 +68,7 @@ func TestPendingFlowIsClassifiedByTheVersionThatPlacesIt(t *testing.T) {
 	owner.SetCatchingUp(true)
 	owner.placementReason = mesh.ReasonPending
 	request := owner.newTupleRequest(first, 9443)
-	request.Classify = func(active *config.Config) (mesh.Destination, *policy.Policy) {
+	request.Classify = func(active *rib.Table) (mesh.Destination, *policy.Policy) {
 		return mesh.Destination{Site: second.id}, active.Classify(owner.id, request.Tuple, 0)
 	}
 	owner.openFlow(request)

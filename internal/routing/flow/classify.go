@@ -1,18 +1,18 @@
 package flow
 
 import (
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // Classifier returns the destination and the policy of a request under active. The destination is zero if active has none.
-type Classifier func(active *config.Config) (mesh.Destination, *policy.Policy)
+type Classifier func(active *rib.Table) (mesh.Destination, *policy.Policy)
 
 // reclassifyPendingFlows rebuilds the pending queues, so that the version which places a flow has also chosen its policy and destination.
 func (t *Table) reclassifyPendingFlows(now mesh.Time) {
 	queues := t.pendingQueues
-	t.pendingQueues, t.classifiedVersion = nil, t.config.Version
+	t.pendingQueues, t.classifiedConfig = nil, t.config
 	clear(t.pendingQueueByKey)
 	for _, queue := range queues {
 		for _, flow := range queue.flows {

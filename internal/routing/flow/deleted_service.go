@@ -56,11 +56,14 @@ func (t *Table) recordDeletedServices(now mesh.Time, next *config.Config) {
 
 // updateServiceID gives a placed flow and its binding the ID of its service, if that was created again, or else its alias.
 func (t *Table) updateServiceID(now mesh.Time, flow *Flow) {
-	id := flow.group.Destination.Service
-	if id == 0 && flow.service != 0 {
+	id, followsRoute := t.findImplicitService(flow)
+	if !followsRoute {
+		id = flow.group.Destination.Service
+	}
+	if !followsRoute && id == 0 && flow.service != 0 {
 		id = cmp.Or(t.findServiceByAddress(flow), t.aliasDeletedService(flow.service))
 	}
-	if id != 0 && id != flow.service && flow.group.Offer == nil {
+	if id != flow.service && flow.group.Offer == nil {
 		flow.service = id
 		t.regroupFlow(now, flow, flow.group.key.paths)
 		t.enqueueRecord(now, flow.group.peer, flow, mesh.Routine)

@@ -62,7 +62,7 @@ func (t *Table) startDenialScan(now mesh.Time) {
 
 func (t *Table) continueDenialScan(now mesh.Time) {
 	t.denialScan.cursor = t.Scan(t.denialScan.cursor, func(flow *Flow) bool {
-		switch denial := t.FindDenial(t.config, flow); {
+		switch denial := t.FindDenial(t.config.Config, flow); {
 		case denial == nil:
 		case flow.state == stateInbound:
 			t.denyBinding(now, t.peerBySite[flow.path.Site], flow)

@@ -117,6 +117,18 @@ func (t *Table) resolveGroupKey(key groupKey) (mesh.Destination, *policy.Policy)
 	return mesh.Destination{Site: key.paths.first.Site}, t.resolvePolicy(key.policy)
 }
 
+// resolveGroup gives a registered group the destination and the policy that its key has now.
+func (t *Table) resolveGroup(now mesh.Time, group *Group) {
+	destination, flowPolicy := t.resolveGroupKey(group.key)
+	if destination == group.Destination && flowPolicy.ID == group.Policy.ID {
+		group.Policy = flowPolicy
+		return
+	}
+	t.selector.RemoveGroup(now, group)
+	group.Destination, group.Policy = destination, flowPolicy
+	t.selector.AddGroup(now, group)
+}
+
 func (t *Table) resolvePolicy(id policy.ID) *policy.Policy {
 	return t.config.ResolvePolicy(t.site, id)
 }

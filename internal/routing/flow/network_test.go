@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -108,6 +109,11 @@ func (n *testNetwork) getSite(id mesh.SiteID) *testSite {
 	return n.sites[slices.IndexFunc(n.sites, func(site *testSite) bool { return site.id == id })]
 }
 
+// SetConfig activates next without learned routes.
+func (s *testSite) SetConfig(now mesh.Time, next *config.Config) {
+	s.Table.SetConfig(now, rib.NewStaticTable(next))
+}
+
 func (s *testSite) createTable(bootTime mesh.Time) {
 	s.registeredGroups, s.events, s.jobs = make(map[*Group]bool), nil, nil
 	var logCopies []LogCopy
@@ -119,7 +125,7 @@ func (s *testSite) createTable(bootTime mesh.Time) {
 		logCopies = append(logCopies, LogCopy{store.NewRecordFile(testStorage{s.storage, s}, LogFileName), s})
 	}
 	s.Table = NewTable(bootTime, Options{
-		Site: s.id, Key: s.key, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
+		Site: s.id, Key: s.key, Config: rib.NewStaticTable(s.network.config), Random: s.network.random, Selector: s, Sender: s, Router: s,
 		Storage: testStorage{s.storage, s}, LogCopies: logCopies, Executor: s,
 		OnEvent: func(event Event) { s.events = append(s.events, event) },
 	})

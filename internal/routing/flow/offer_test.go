@@ -66,7 +66,7 @@ func TestGuardEvaluatesMoveWhenItIsAcknowledged(t *testing.T) {
 		}, 0},
 		"verdict expired": {time.Second, func(owner *testSite) { owner.evidence[current] = Evidence{IsMissing: true} }, 0},
 		"version changed": {time.Second, func(owner *testSite) {
-			owner.SetConfig(owner.network.now, configtest.ApplyText(t, owner.config, "set policy voice priority=0"))
+			owner.SetConfig(owner.network.now, configtest.ApplyText(t, owner.config.Config, "set policy voice priority=0"))
 		}, 0},
 		"owner paused": {time.Second, func(owner *testSite) { owner.network.now = owner.network.now.Add(offerLifetime) }, 0},
 	} {

@@ -163,7 +163,7 @@ func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
 }
 
 func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
-	if denial := t.FindDenial(t.config, flow); denial != nil && !t.isCatchingUp {
+	if denial := t.FindDenial(t.config.Config, flow); denial != nil && !t.isCatchingUp {
 		flow.policy = denial.ID
 		return mesh.Decision{Reason: mesh.ReasonDenied}
 	}
@@ -248,7 +248,7 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 
 // RetryPending asks the selector again for the flows that await a decision.
 func (t *Table) RetryPending(now mesh.Time) {
-	if t.classifiedVersion != t.config.Version && !t.isCatchingUp {
+	if t.classifiedConfig != t.config && !t.isCatchingUp {
 		t.reclassifyPendingFlows(now)
 	}
 	budget := workLimit

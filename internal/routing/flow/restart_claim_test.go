@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 func TestFlowThatWasNotFoundIsNotRestored(t *testing.T) {
@@ -44,7 +44,7 @@ func TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart(t *testing.T) {
 			network, _, addressOwner, owner := newTestNetwork(t, 1)
 			request := owner.newTupleRequest(addressOwner, 1)
 			request.Destination = destination
-			request.Classify = func(*config.Config) (mesh.Destination, *policy.Policy) { return destination, request.Policy }
+			request.Classify = func(*rib.Table) (mesh.Destination, *policy.Policy) { return destination, request.Policy }
 			previous := owner.openFlow(request)
 			network.runFor(time.Second)
 			owner.restart(true)

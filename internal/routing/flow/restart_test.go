@@ -297,7 +297,7 @@ func testRestorationAtFormerSite(t *testing.T, failSite func(*testSite)) {
 	network.runFor(2 * config.DefaultFailoverDelay)
 	expectEqual(t, "restorations while catching up", len(owner.listEvents(EventRestored)), 0)
 
-	next := *owner.config
+	next := *owner.config.Config
 	next.Version += 5
 	owner.SetConfig(network.now, &next)
 	owner.SetCatchingUp(false)

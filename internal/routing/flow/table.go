@@ -23,6 +23,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -70,7 +71,7 @@ type Router interface {
 // Options configures a Table.
 type Options struct {
 	Site     mesh.SiteID
-	Config   *config.Config
+	Config   *rib.Table
 	Random   rand.Source
 	Selector Selector
 	Sender   Sender
@@ -91,7 +92,7 @@ type Options struct {
 // Table is the flow table of one gateway. It is not safe for concurrent use.
 type Table struct {
 	site          mesh.SiteID
-	config        *config.Config
+	config        *rib.Table
 	selector      Selector
 	sender        Sender
 	router        Router
@@ -115,7 +116,7 @@ type Table struct {
 	pendingQueues     []*pendingQueue
 	pendingQueueByKey map[pendingKey]*pendingQueue
 	classifiers       map[*Flow]Classifier // of the pending flows; may hold nil
-	classifiedVersion uint64               // of the last reclassifyPendingFlows
+	classifiedConfig  *rib.Table           // of the last reclassifyPendingFlows
 	hasPendingBacklog bool                 // Advance must call RetryPending
 
 	criticalMoves, otherMoves []*Group // groups whose MoveGroup is unfinished
@@ -269,8 +270,8 @@ func (t *Table) SetCatchingUp(isCatchingUp bool) {
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
 // default policy, flows to a deleted service stay at their site until it is created again, and flows to or from a revoked site end.
 // Flows that next denies end in the following calls of Advance.
-func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
-	t.recordDeletedServices(now, next)
+func (t *Table) SetConfig(now mesh.Time, next *rib.Table) {
+	t.recordDeletedServices(now, next.Config)
 	t.config, t.serviceByAlias = next, nil
 	t.startDenialScan(now)
 	previousTimes := t.suspensionTimes
@@ -280,14 +281,7 @@ func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 			t.revokePeer(now, peer)
 		}
 		for _, group := range peer.groups {
-			destination, flowPolicy := t.resolveGroupKey(group.key)
-			if destination == group.Destination && flowPolicy.ID == group.Policy.ID {
-				group.Policy = flowPolicy
-			} else {
-				t.selector.RemoveGroup(now, group)
-				group.Destination, group.Policy = destination, flowPolicy
-				t.selector.AddGroup(now, group)
-			}
+			t.resolveGroup(now, group)
 			t.updateSuspensionTime(now, group, previousTimes)
 		}
 	}

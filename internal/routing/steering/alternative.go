@@ -18,11 +18,11 @@ const alternativeTimeout = 2 * time.Second
 type alternativeWait struct{ startTime, lastNeedTime mesh.Time }
 
 // awaitsAlternative reports whether a new flow, whose best ready path is target, must wait for
-// a site that has not withdrawn or a path that is not drained. Nothing else may be measuring those, so it searches for them.
+// a site that has not withdrawn or is preferred, or a path that is not drained. Nothing else may be measuring those, so it searches for them.
 func (s *Steering) awaitsAlternative(
 	now mesh.Time, destination mesh.Destination, request *selector.Request, target *selector.PathState,
 ) (mustWait bool) {
-	sites := s.listBetterSites(now, destination, target.Path.Site)
+	sites := s.appendPreferredSites(s.listBetterSites(now, destination, target.Path.Site), now, destination, target.Path.Site)
 	if target.IsDrained {
 		sites = append(sites, target.Path.Site)
 		mustWait = s.testUndrainedPaths(now, request)

@@ -16,14 +16,15 @@ func (s *Steering) listSites(destination mesh.Destination) []mesh.SiteID {
 		s.singleSite[0] = destination.Site
 		return s.singleSite[:]
 	}
-	if service := s.config.Service(destination.Service); service != nil {
+	if service := s.getService(destination.Service); service != nil {
 		return service.Sites
 	}
 	return nil
 }
 
 // listServingSites returns the sites of destination that may take new flows of flowPolicy: those whose service state is no worse than
-// that of any site that they can reach. So a failed health check has no effect if all sites have one. The caller must not modify it.
+// that of any site that they can reach, and then likewise their route preference. So a failed health check has no effect if all sites
+// have one. The caller must not modify the result.
 func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []mesh.SiteID {
 	sites := s.listSites(destination)
 	if destination.Service == 0 {
@@ -39,10 +40,10 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination,
 			bestState = min(bestState, getState(site))
 		}
 	}
-	if worstState <= bestState {
-		return sites
+	if worstState > bestState {
+		sites = slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
 	}
-	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
+	return s.keepPreferredSites(sites, flowPolicy)
 }
 
 // hasPermittedPath reports whether a path to site that flowPolicy permits is alive.
@@ -76,7 +77,7 @@ func (s *Steering) findLastRestartTime(site mesh.SiteID, flowPolicy *policy.Poli
 
 // describeService returns the service of group without its other paths, or nil. The result is valid until the next call.
 func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.Service {
-	service, peer := s.config.Service(group.Destination.Service), s.prober.FindPeer(group.Path.Site)
+	service, peer := s.getService(group.Destination.Service), s.prober.FindPeer(group.Path.Site)
 	if service == nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/query/preview"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
@@ -83,8 +84,11 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 // countEndedFlows visits the flow table in bounded steps. After an error its result must not be used.
 func (s *configService) countEndedFlows(ctx context.Context, next *config.Config) (*endedFlows, error) {
 	ended, cursor := &endedFlows{denied: map[impactKey]int{}, unrouted: map[impactKey]int{}, owned: map[impactKey]int{}}, 0
+	var active, nextRoutes *rib.Table
 	scanFlows := func(_ mesh.Time, g *gateway.Gateway) error {
-		active := g.Config()
+		if active == nil {
+			active, nextRoutes = g.RouteTable(), g.Routes().Preview(next, mesh.DefaultSegment)
+		}
 		cursor = g.Flows().Scan(cursor, func(live *flow.Flow) bool {
 			info, denial := live.Info(), g.Flows().FindDenial(next, live)
 			key := impactKey{active.ResolvePolicy(s.localSite, info.Policy).Name, info.Decision.Path}
@@ -96,7 +100,7 @@ func (s *configService) countEndedFlows(ctx context.Context, next *config.Config
 			case denial != nil:
 				ended.owned[key]++
 				ended.counts.Denied++
-			case !info.Tuple.IsZero() && losesAddress(active, next, info.Tuple.FiveTuple(), s.localSite):
+			case !info.Tuple.IsZero() && losesAddress(active, nextRoutes, info.Tuple.FiveTuple(), s.localSite, key.path.Site):
 				ended.owned[key]++
 				ended.unrouted[key]++
 				ended.counts.Cut++
@@ -113,11 +117,13 @@ func (s *configService) countEndedFlows(ctx context.Context, next *config.Config
 }
 
 // losesAddress reports whether next takes the source of a flow from its owner, or routes its destination elsewhere or nowhere.
-func losesAddress(active, next *config.Config, tuple policy.FiveTuple, owner mesh.SiteID) bool {
+func losesAddress(active, next *rib.Table, tuple policy.FiveTuple, owner, remoteSite mesh.SiteID) bool {
 	source := tuple.Source.Addr()
 	destination, isRouted := active.LookupDestination(tuple.Destination.Addr())
 	nextDestination, _ := next.LookupDestination(tuple.Destination.Addr())
-	return isRouted && nextDestination != destination || active.OwnsAddress(owner, source) && !next.OwnsAddress(owner, source)
+	isShared := (destination.Service|nextDestination.Service)&config.ImplicitServiceFlag != 0
+	isStillShared := isShared && next.OwnsAddress(remoteSite, tuple.Destination.Addr())
+	return isRouted && nextDestination != destination && !isStillShared || active.OwnsAddress(owner, source) && !next.OwnsAddress(owner, source)
 }
 
 // previewPolicies returns the flows that the policies of next move off a path that still exists.

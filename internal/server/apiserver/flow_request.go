@@ -14,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -60,13 +61,13 @@ func parseRequestTuple(message *pathmeshv1.OpenFlowRequest) (tuple parsedTuple) 
 
 // resolveOpenRequest resolves the names of message, given the result of parseRequestTuple. It does not set the lease.
 func resolveOpenRequest(
-	active *config.Config, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
+	active *rib.Table, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
 ) (request flow.Request, err error) {
 	if tuple.err != nil {
 		return request, tuple.err
 	}
 	request.Rate, request.Tuple = units.Rate(message.GetRateBps()), tuple.value
-	if request.Policy, err = resolvePolicy(active, origin, message, request.Tuple); err != nil {
+	if request.Policy, err = resolvePolicy(active.Config, origin, message, request.Tuple); err != nil {
 		return request, err
 	}
 	request.Destination, err = resolveDestination(active, message, request.Tuple.Destination.Addr())
@@ -77,10 +78,10 @@ func resolveOpenRequest(
 func newClassifier(origin mesh.SiteID, request *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple) flow.Classifier {
 	// A pending flow keeps these. With unknown fields, request itself may have a megabyte.
 	dscp, policyName, siteName, serviceName := request.GetDscp(), request.GetPolicy(), request.GetSite(), request.GetService()
-	return func(active *config.Config) (mesh.Destination, *policy.Policy) {
+	return func(active *rib.Table) (mesh.Destination, *policy.Policy) {
 		message := &pathmeshv1.OpenFlowRequest{Dscp: dscp, Policy: policyName, Site: siteName, Service: serviceName}
 		destination, _ := resolveDestination(active, message, tuple.Destination.Addr())
-		flowPolicy, err := resolvePolicy(active, origin, message, tuple)
+		flowPolicy, err := resolvePolicy(active.Config, origin, message, tuple)
 		if err != nil {
 			flowPolicy = active.Policies.Default()
 		}
@@ -121,18 +122,18 @@ func findSiteID(active *config.Config, name string) (mesh.SiteID, error) {
 	return 0, newUnknownNameError(active, "site", name)
 }
 
-func resolveDestination(active *config.Config, message *pathmeshv1.OpenFlowRequest, address netip.Addr) (mesh.Destination, error) {
+func resolveDestination(active *rib.Table, message *pathmeshv1.OpenFlowRequest, address netip.Addr) (mesh.Destination, error) {
 	switch {
 	case message.GetSite() != "" && message.GetService() != "":
 		return mesh.Destination{}, newInvalidArgumentf("both site and service are set, expected at most one")
 	case message.GetSite() != "":
-		site, err := findSiteID(active, message.GetSite())
+		site, err := findSiteID(active.Config, message.GetSite())
 		return mesh.Destination{Site: site}, err
 	case message.GetService() != "":
 		if service := active.ServiceByName(message.GetService()); service != nil {
 			return mesh.Destination{Service: service.ID}, nil
 		}
-		return mesh.Destination{}, newUnknownNameError(active, "service", message.GetService())
+		return mesh.Destination{}, newUnknownNameError(active.Config, "service", message.GetService())
 	case !address.IsValid():
 		return mesh.Destination{}, newInvalidArgumentf("the flow has no destination, expected a site, a service or a tuple")
 	}

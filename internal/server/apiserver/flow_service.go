@@ -115,7 +115,7 @@ func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-ch
 func (s *flowService) openFlow(
 	now mesh.Time, g *gateway.Gateway, holder *flowSubscriber, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
 ) (flow.Info, error) {
-	request, err := resolveOpenRequest(g.Config(), s.localSite, message, tuple)
+	request, err := resolveOpenRequest(g.RouteTable(), s.localSite, message, tuple)
 	if err != nil && connect.CodeOf(err) == connect.CodeNotFound && g.ConfigPlane().State() == replication.StateCatchingUp {
 		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is catching up, and %w", errors.Unwrap(err)))
 	}

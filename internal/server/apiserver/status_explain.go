@@ -50,7 +50,7 @@ func (s *StatusService) ExplainFlow(
 func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest) (explainSubject, error) {
 	liveFlow := g.Flows().Find(flow.ID(request.GetFlowId()))
 	if request.GetRequest() != nil {
-		described, err := resolveOpenRequest(g.Config(), s.localSite, request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
+		described, err := resolveOpenRequest(g.RouteTable(), s.localSite, request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
 		if err != nil {
 			return explainSubject{}, err
 		}

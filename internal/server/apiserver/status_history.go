@@ -16,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/server/eventlog"
 	"pathmesh.example/pathmesh/internal/server/history"
 	"pathmesh.example/pathmesh/internal/sys/clock"
@@ -90,16 +91,16 @@ func (s *StatusService) GetHistory(ctx context.Context, request *pathmeshv1.GetH
 	if request.Limit > maxHistoryLimit {
 		return nil, newInvalidArgumentf("limit is %d, expected at most %d", request.Limit, maxHistoryLimit)
 	}
-	var active *config.Config
+	var active *rib.Table
 	var current *history.Interval
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		active, current = g.Config(), s.history.CopyInterval(now)
+		active, current = g.RouteTable(), s.history.CopyInterval(now)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	query, err := parseHistoryQuery(active, request, time.Now())
+	query, err := parseHistoryQuery(active.Config, request, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -111,17 +112,13 @@ func (s *StatusService) GetHistory(ctx context.Context, request *pathmeshv1.GetH
 	if query.Prefix.IsValid() {
 		result.KeepRelatedPaths(s.listRemoteSites(active, query.Prefix.Addr()))
 	}
-	return encoder{active, s.localSite}.encodeHistory(query.Period, result, int(cmp.Or(request.Limit, defaultHistoryLimit))), nil
+	return encoder{active.Config, s.localSite}.encodeHistory(query.Period, result, int(cmp.Or(request.Limit, defaultHistoryLimit))), nil
 }
 
 // listRemoteSites returns the other sites that have address.
-func (s *StatusService) listRemoteSites(active *config.Config, address netip.Addr) []mesh.SiteID {
+func (s *StatusService) listRemoteSites(active *rib.Table, address netip.Addr) []mesh.SiteID {
 	destination, _ := active.LookupDestination(address)
-	sites := []mesh.SiteID{destination.Site}
-	if service := active.Service(destination.Service); service != nil {
-		sites = slices.Clone(service.Sites)
-	}
-	return slices.DeleteFunc(sites, func(site mesh.SiteID) bool { return site == 0 || site == s.localSite })
+	return slices.DeleteFunc(slices.Clone(active.ListDestinationSites(destination)), func(site mesh.SiteID) bool { return site == s.localSite })
 }
 
 func parseHistoryQuery(active *config.Config, request *pathmeshv1.GetHistoryRequest, now time.Time) (query history.Query, err error) {

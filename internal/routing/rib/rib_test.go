@@ -1,0 +1,179 @@
+package rib_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+)
+
+var (
+	testPrefixes  = []string{"10.64.0.0/16", "10.64.1.0/24", "10.64.1.128/25", "10.64.2.0/24", "10.65.0.0/24", "172.16.0.0/24", "fd00:1::/48"}
+	testAddresses = []string{"10.64.0.1", "10.64.1.1", "10.64.1.129", "10.64.2.1", "10.65.0.1", "172.16.0.1", "fd00:1::1", "10.0.6.1"}
+)
+
+// routeModel is the specification of a RIB, by exhaustive search.
+type routeModel struct {
+	config        *config.Config
+	announcements map[mesh.SiteID][]rib.Route
+}
+
+// listSites returns the sites of the longest prefix that contains address.
+func (m *routeModel) listSites(segment mesh.SegmentID, address netip.Addr) (sites []mesh.SiteID) {
+	for length := address.BitLen(); length >= 0 && len(sites) == 0; length-- {
+		prefix, _ := address.Prefix(length)
+		for service := range m.config.Services() {
+			if segment == mesh.DefaultSegment && slices.Contains(service.Prefixes, prefix) {
+				return service.Sites
+			}
+		}
+		for site := range m.config.Sites() {
+			isPermitted := slices.ContainsFunc(site.PermittedPrefixes, func(p netip.Prefix) bool { return p.Contains(address) && p.Bits() <= length })
+			if segment == mesh.DefaultSegment && slices.Contains(site.Prefixes, prefix) ||
+				isPermitted && slices.Contains(m.announcements[site.ID], rib.Route{Prefix: prefix, Segment: segment}) {
+				sites = append(sites, site.ID)
+			}
+		}
+	}
+	return sites
+}
+
+func (m *routeModel) checkTable(t *rapid.T, segment mesh.SegmentID, table *rib.Table) {
+	isShared := false
+	for _, destination := range table.IterateWithin(netip.Prefix{}) {
+		isShared = isShared || destination.Service != 0 && table.Service(destination.Service).IsImplicit()
+	}
+	if segment == mesh.DefaultSegment && table.HasImplicitServices() != isShared {
+		t.Fatalf("HasImplicitServices is %v, expected %v", !isShared, isShared)
+	}
+	for _, text := range testAddresses {
+		address := netip.MustParseAddr(text)
+		destination, _ := table.LookupDestination(address)
+		expected := m.listSites(segment, address)
+		if actual := table.ListDestinationSites(destination); !slices.Equal(actual, expected) {
+			t.Fatalf("segment %d: %v leads to sites %v, expected %v", segment, address, actual, expected)
+		}
+		for site := range m.config.Sites() {
+			if table.OwnsAddress(site.ID, address) != slices.Contains(expected, site.ID) {
+				t.Fatalf("segment %d: wrong ownership of %v by site %d; its sites are %v", segment, address, site.ID, expected)
+			}
+		}
+	}
+}
+
+func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
+	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 8),
+		"update site site-6 route_preference=1 permitted_prefixes=10.64.0.0/16,fd00::/16;"+
+			"update site site-7 route_preference=1 permitted_prefixes=10.64.0.0/15,172.16.0.0/12; update site site-8 permitted_prefixes=10.64.1.0/24")
+	sites, prefixes := rapid.SampledFrom([]mesh.SiteID{6, 7, 8}), rapid.SliceOfNDistinct(rapid.SampledFrom(testPrefixes), 1, 3, rapid.ID)
+	routes := rapid.SliceOf(rapid.Custom(func(r *rapid.T) rib.Route {
+		prefix := netip.MustParsePrefix(rapid.SampledFrom(testPrefixes).Draw(r, "prefix"))
+		return rib.Route{Prefix: prefix, Segment: rapid.SampledFrom([]mesh.SegmentID{0, 0, 300}).Draw(r, "segment")}
+	}))
+	rapid.Check(t, func(r *rapid.T) {
+		actual, model := rib.New(base), routeModel{base, map[mesh.SiteID][]rib.Route{}}
+		r.Repeat(map[string]func(*rapid.T){
+			"announce": func(r *rapid.T) {
+				for _, site := range rapid.SliceOfN(sites, 1, 3).Draw(r, "sites") {
+					if model.config.Site(site) != nil {
+						model.announcements[site] = routes.Draw(r, "routes")
+						actual.SetAnnouncement(site, rib.NewSet(model.announcements[site]))
+					}
+				}
+				actual.Commit()
+			},
+			"edit": func(r *rapid.T) {
+				site, list := fmt.Sprint("site site-", sites.Draw(r, "site")), strings.Join(prefixes.Draw(r, "prefixes"), ",")
+				text := rapid.SampledFrom([]string{
+					"update " + site + " prefixes=" + list, "update " + site + " !prefixes", "update " + site + " permitted_prefixes=" + list,
+					"set service other sites=site-1,site-3 prefixes=" + list, "delete service other", "set policy other priority=1", "delete site site-8",
+				}).Draw(r, "edit")
+				if next, err := model.config.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, text)}); err == nil {
+					earlierModel, earlierTable := model, actual.Table(mesh.DefaultSegment)
+					model.config = next
+					model.checkTable(r, mesh.DefaultSegment, actual.Preview(next, mesh.DefaultSegment))
+					actual.SetConfig(next)
+					earlierModel.checkTable(r, mesh.DefaultSegment, earlierTable) // A reader may still hold it.
+				}
+			},
+			"": func(r *rapid.T) {
+				for _, segment := range []mesh.SegmentID{0, 1, 300} {
+					model.checkTable(r, segment, actual.Table(segment))
+				}
+			},
+		})
+	})
+}
+
+func newSet(prefixes ...string) rib.Set {
+	routes := make([]rib.Route, len(prefixes))
+	for index, text := range prefixes {
+		routes[index].Prefix = netip.MustParsePrefix(text)
+	}
+	return rib.NewSet(routes)
+}
+
+func TestRoutesOutsidePermittedPrefixesAreCounted(t *testing.T) {
+	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16,fd00::/16")
+	routes := rib.New(base)
+	routes.SetAnnouncement(6, newSet("10.64.0.0/16", "10.64.9.0/24", "fd00:1::/48", "10.64.0.0/15", "10.0.7.0/25", "::/0"))
+	if actual, expected := routes.CountRoutes(6), (rib.RouteCounts{Accepted: 3, Refused: 3}); actual != expected {
+		t.Errorf("counts %+v, expected %+v", actual, expected)
+	}
+	routes.SetConfig(configtest.ApplyText(t, base, "update site site-6 permitted_prefixes=10.64.9.0/24"))
+	if actual, expected := routes.CountRoutes(6), (rib.RouteCounts{Accepted: 1, Refused: 5}); actual != expected {
+		t.Errorf("counts after the edit %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestPlannedSiteYieldsToEnclosingRoute(t *testing.T) {
+	genesis, err := config.NewGenesis(configtest.NewRolloutInventory(6, 7), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	withSummary := configtest.ApplyText(t, genesis, "update site site-1 prefixes=10.0.0.0/16")
+	installed := configtest.ApplyText(t, withSummary, "update site site-7 public_key="+configtest.SiteKey(7).Public().String())
+	for version, expected := range map[*config.Config]mesh.SiteID{genesis: 7, withSummary: 1, installed: 7} {
+		if destination, _ := rib.NewStaticTable(version).LookupDestination(netip.MustParseAddr("10.0.7.1")); destination.Site != expected {
+			t.Errorf("version %d: destination %+v, expected site %d", version.Version, destination, expected)
+		}
+	}
+}
+
+func TestLookupDoesNotAllocate(t *testing.T) {
+	routes := rib.New(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7),
+		"update site site-6 permitted_prefixes=10.64.0.0/16; update site site-7 permitted_prefixes=10.64.0.0/16"))
+	routes.SetAnnouncement(6, newSet("10.64.1.0/24"))
+	routes.SetAnnouncement(7, newSet("10.64.1.0/24"))
+	routes.Commit()
+	address, isOwned := netip.MustParseAddr("10.64.1.1"), false
+	if count := testing.AllocsPerRun(10, func() { isOwned = routes.Table(mesh.DefaultSegment).OwnsAddress(7, address) }); count != 0 || !isOwned {
+		t.Errorf("%v allocations and ownership %v, expected 0 and true", count, isOwned)
+	}
+}
+
+func FuzzParseSet(f *testing.F) {
+	f.Add([]byte(newSet(testPrefixes...)))
+	f.Add([]byte(newSet("0.0.0.0/0", "::/0", "192.0.2.1/32", "2001:db8::1/128")))
+	f.Add([]byte{24, 10, 0})
+	f.Add([]byte{8, 10, 0x80, 0x80, 0x04})
+	f.Add([]byte{7, 11, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		set, err := rib.ParseSet(data)
+		if err != nil {
+			return
+		}
+		routes, other := slices.Collect(set.All()), newSet(testPrefixes...)
+		if rib.NewSet(routes) != set || set.Len() != len(routes) || set.Toggle(other).Toggle(other) != set || set.Toggle(set) != "" {
+			t.Errorf("set %x with routes %v is not canonical", data, routes)
+		}
+	})
+}

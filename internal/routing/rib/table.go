@@ -1,0 +1,104 @@
+package rib
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/routetrie"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Table is a version of the configuration together with the routes of one segment, static and learned. It is immutable,
+// so one atomic load gives the data plane policies, services and routes that agree. Lookups neither lock nor allocate.
+//
+// The route methods of the embedded Config see only the static routes.
+type Table struct {
+	*config.Config
+	routes          routetrie.Trie
+	learnedServices config.ImplicitServices
+}
+
+// NewStaticTable returns the table of the default segment without learned routes.
+func NewStaticTable(active *config.Config) *Table {
+	return &Table{Config: active, routes: active.StaticRoutes()}
+}
+
+// LookupDestination returns the site or service with the longest prefix that contains address.
+// The service is implicit if several sites have that prefix.
+//
+// A planned site's prefix yields to the next shorter route, so that importing a site does not cut off its transit through a hub.
+func (t *Table) LookupDestination(address netip.Addr) (mesh.Destination, bool) {
+	address = address.Unmap()
+	destination, ok := t.routes.Lookup(address)
+	if t.PlannedSiteCount() > 0 && t.IsPlannedDestination(destination) {
+		_, destination = t.FindRoute(address)
+	}
+	return destination, ok
+}
+
+// FindRoute is LookupDestination with the prefix of the route, which is invalid if there is none. It is slower.
+func (t *Table) FindRoute(address netip.Addr) (prefix netip.Prefix, destination mesh.Destination) {
+	for enclosing, other := range t.routes.Supernets(netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen())) {
+		if !t.IsPlannedDestination(other) {
+			return enclosing, other
+		}
+		if !prefix.IsValid() {
+			prefix, destination = enclosing, other
+		}
+	}
+	return prefix, destination
+}
+
+// OwnsAddress reports whether site is among the sites of the longest prefix that contains address.
+// Only then may it send from that address, or receive packets for it.
+func (t *Table) OwnsAddress(site mesh.SiteID, address netip.Addr) bool {
+	destination, ok := t.LookupDestination(address)
+	if destination.Service != 0 {
+		return slices.Contains(t.Service(destination.Service).Sites, site)
+	}
+	return ok && destination.Site == site
+}
+
+// Service returns the service with id, which may be implicit, or nil.
+func (t *Table) Service(id mesh.ServiceID) *config.Service {
+	if id&config.LearnedServiceFlag != 0 {
+		return t.learnedServices.Get(id)
+	}
+	return t.Config.Service(id)
+}
+
+// ListDestinationSites returns the sites of destination, or nil if it is zero or no service of t. The caller must not modify the result.
+func (t *Table) ListDestinationSites(destination mesh.Destination) []mesh.SiteID {
+	if service := t.learnedServices.Get(destination.Service); service != nil {
+		return service.Sites
+	}
+	return t.Config.ListDestinationSites(destination)
+}
+
+// HasImplicitServices reports whether several sites share any prefix.
+func (t *Table) HasImplicitServices() bool {
+	return t.learnedServices.Len()+t.ImplicitServices().Len() > 0
+}
+
+// HasSameLearnedServices reports whether Service resolves the same learned IDs in t and other.
+func (t *Table) HasSameLearnedServices(other *Table) bool {
+	return t.learnedServices.HasSameServices(other.learnedServices)
+}
+
+// PrefixCount returns the number of prefixes that have a route.
+func (t *Table) PrefixCount() int { return t.routes.Size() }
+
+// IterateContaining iterates over the routes whose prefix contains or equals prefix, the longest first.
+func (t *Table) IterateContaining(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {
+	return t.routes.Supernets(prefix)
+}
+
+// IterateWithin iterates over the routes that prefix contains or equals, in ascending order. An invalid prefix selects all.
+func (t *Table) IterateWithin(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {
+	if !prefix.IsValid() {
+		return t.routes.AllSorted()
+	}
+	return t.routes.Subnets(prefix)
+}
