@@ -1,6 +1,6 @@
 # Where the time goes
 
-The main job is to keep every flow on a working path while links and sites fail. In [its scenario](reference/main-job.yaml), a region's trunk fails, a data center
+The main job is to keep every flow on a working path while links and sites fail. In [its scenario](../scenarios/main-job.yaml), a region's trunk fails, a data center
 loses power and the busiest trunk fails, under one edit a second. **The largest size given was one machine with 32 cores** (virtual AMD EPYC, 128 GiB, one disk).
 So the full size, 3,000 gateways, is simulated, and real processes ran at 683 and 310. All figures are of `268be96` with seed 101, from valid runs without a violation.
 
@@ -32,11 +32,12 @@ An edit must reach the leader, a quorum and the farthest gateway. These use the 
 **The split** comes from each thread's `schedstat` every 100 ms, `perf` stack samples and ext4's fsync tracepoints. Threads overlap, so it can exceed 100%. *Asleep* is the remainder, a wait for a timer or a packet.
 Not measured: which of those two, any split or detection time in the simulation, and real packets (data traffic is modelled). Flows that ended before they moved are left out: 4% to 25% at 3,000.
 
+A script printed this table. The report's [`phases`](../docs/lab/report.md#phases) has replaced it:
+
 ```sh
 make build
-bin/pathmesh-lab run journal/reference/main-job.yaml --seed 101 --simulate --output out
-sudo journal/reference/phases.py record out bin/pathmesh-lab run journal/reference/main-job.yaml --seed 101 --scale 0.225    # or 0.1
-sudo journal/reference/phases.py analyze out    # after either
+bin/pathmesh-lab run main-job --seed 101 --simulate --output out
+bin/pathmesh-lab run main-job --seed 101 --scale 0.225 --output out    # or 0.1
 ```
 
 ## Limits and hard cases

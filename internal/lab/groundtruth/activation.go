@@ -100,6 +100,13 @@ func (m *Model) FindLatestActivation(route Route, instant time.Duration) *Activa
 	return nil
 }
 
+// ActsOnPath reports whether activation acts on either direction of source's path at instant, which it must contain.
+func (m *Model) ActsOnPath(activation *Activation, source mesh.SiteID, path mesh.Path, instant time.Duration) bool {
+	var buffer [4]underlay.Tunnel
+	tunnels, _ := NewSymmetricRoute(source, path).AppendTunnels(buffer[:0])
+	return slices.ContainsFunc(tunnels, func(tunnel underlay.Tunnel) bool { return m.affectsTunnel(activation, tunnel, instant) })
+}
+
 func (m *Model) affectsTunnel(activation *Activation, tunnel underlay.Tunnel, instant time.Duration) bool {
 	crossesLink := slices.ContainsFunc(m.appendTunnelLinks(nil, tunnel), func(link underlay.LinkID) bool { return activation.links[link] })
 	switch activation.Event.Action {

@@ -31,6 +31,9 @@ func (m *Model) GetUnloadedSnapshot(instant time.Duration) Snapshot {
 	return Snapshot{model: m.WithoutDisturbances(), network: network, instant: instant}
 }
 
+// Network returns the links of s, which the caller must not modify.
+func (s Snapshot) Network() *underlay.Network { return s.network }
+
 // leg is both directions of one tunnel.
 type leg struct {
 	local, remote mesh.UplinkIndex

@@ -34,9 +34,11 @@ func NewDistribution(samples []float64) Distribution {
 }
 
 // GetPercentile returns the nearest-rank percentile of non-empty sorted samples. percent is from 1 to 100.
-func GetPercentile(sortedSamples []float64, percent int) float64 {
-	return sortedSamples[(len(sortedSamples)*percent+99)/100-1]
+func GetPercentile[Sample any](sortedSamples []Sample, percent int) Sample {
+	return sortedSamples[getPercentileIndex(len(sortedSamples), percent)]
 }
+
+func getPercentileIndex(sampleCount, percent int) int { return (sampleCount*percent+99)/100 - 1 }
 
 func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
 

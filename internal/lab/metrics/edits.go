@@ -62,38 +62,45 @@ func (a *analysis) computeEdits() Edits {
 	return result
 }
 
-// computeCommitFloor returns the network time that edit needed at least, over the fastest paths with empty queues.
-// It is unknown if the last known leader could not reach the edit's site and a quorum at the time of the request.
+// computeCommitFloor returns the network time that edit needed at least.
 func (a *analysis) computeCommitFloor(edit history.SiteEdit) (floor time.Duration, isKnown bool) {
-	var leader mesh.SiteID
+	_, siteTime, quorumTime, isKnown := a.findCommitRoundTrips(edit)
+	return siteTime + 2*quorumTime, isKnown
+}
+
+// findCommitRoundTrips returns the last known leader at the request of edit, and its round trips to the edit's site and
+// to a quorum. All results are zero if it could not reach both.
+func (a *analysis) findCommitRoundTrips(edit history.SiteEdit) (leader mesh.SiteID, siteTime, quorumTime time.Duration, isKnown bool) {
 	for _, sample := range a.History.Leaders {
 		if sample.Time <= edit.RequestTime {
 			leader = sample.Leader
 		}
 	}
 	if leader == 0 || !a.IsRunning(leader, edit.RequestTime) {
-		return 0, false
-	}
-	findRoundTripTime := func(site mesh.SiteID) time.Duration {
-		if site == leader {
-			return 0
-		}
-		roundTripTime := scenario.Forever
-		for _, quality := range a.GetUnloadedSnapshot(edit.RequestTime).Paths(leader, site, nil) {
-			if groundtruth.Delivers(quality) {
-				roundTripTime = min(roundTripTime, quality.Latency())
-			}
-		}
-		return roundTripTime
+		return 0, 0, 0, false
 	}
 	replicaTimes := make([]time.Duration, len(a.Topology.Replicas))
 	for index, replica := range a.Topology.Replicas {
-		replicaTimes[index] = findRoundTripTime(replica)
+		replicaTimes[index] = a.findBestRoundTrip(leader, replica, edit.RequestTime)
 	}
 	slices.Sort(replicaTimes)
-	siteTime, quorumTime := findRoundTripTime(edit.Site), replicaTimes[checker.QuorumSize-1]
+	siteTime, quorumTime = a.findBestRoundTrip(leader, edit.Site, edit.RequestTime), replicaTimes[checker.QuorumSize-1]
 	if max(siteTime, quorumTime) == scenario.Forever {
-		return 0, false
+		return 0, 0, 0, false
 	}
-	return siteTime + 2*quorumTime, true
+	return leader, siteTime, quorumTime, true
+}
+
+// findBestRoundTrip returns the round-trip time of the fastest path that delivers at instant with empty queues, or scenario.Forever.
+func (a *analysis) findBestRoundTrip(source, destination mesh.SiteID, instant time.Duration) time.Duration {
+	if source == destination {
+		return 0
+	}
+	roundTripTime := scenario.Forever
+	for _, quality := range a.GetUnloadedSnapshot(instant).Paths(source, destination, nil) {
+		if groundtruth.Delivers(quality) {
+			roundTripTime = min(roundTripTime, quality.Latency())
+		}
+	}
+	return roundTripTime
 }

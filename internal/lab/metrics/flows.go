@@ -33,6 +33,9 @@ type FlowSeconds struct {
 	QuorumWait   float64 `json:"quorum_wait"`
 }
 
+// GetOutOfSLAPercent returns OutOfSLA as a share of Total. Unlike the avoidable share, it shows a gain where no other path exists.
+func (s FlowSeconds) GetOutOfSLAPercent() float64 { return computePercent(s.OutOfSLA, s.Total) }
+
 // Moves counts path changes at the flows' sources.
 type Moves struct {
 	Total             int                 `json:"total"`

@@ -48,7 +48,8 @@ func (v *dataVolume) scale(factor float64) {
 	}
 }
 
-func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume) {
+// computeGoodput also returns the delivered share of the offered bytes of each of a.flows.
+func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume, deliveredShares []float64) {
 	volumes := slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, func(flows []evaluatedFlow) []dataVolume {
 		volumes := make([]dataVolume, len(flows))
 		for index := range flows {
@@ -58,9 +59,9 @@ func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume) {
 	})...)
 	var byPriority [len(goodput.ByPriority)]dataVolume
 	for index, volume := range volumes {
-		flowPolicy, _ := a.GetPolicy(a.flows[index].Policy, a.flows[index].counted.Start)
 		total.add(volume)
-		byPriority[flowPolicy.Priority].add(volume)
+		byPriority[a.flows[index].priority].add(volume)
+		deliveredShares = append(deliveredShares, computePercent(volume.delivered, volume.offered)/100)
 	}
 	goodput.All = roundToThousandths(computePercent(total.delivered, total.offered))
 	for priority, volume := range byPriority {
@@ -68,7 +69,7 @@ func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume) {
 			goodput.ByPriority[priority] = new(roundToThousandths(computePercent(volume.delivered, volume.offered)))
 		}
 	}
-	return goodput, total
+	return goodput, total, deliveredShares
 }
 
 // convertToGigabytes rounds byteCount to kilobytes.

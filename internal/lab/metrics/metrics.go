@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const flowsPerChunk = 1024
@@ -19,16 +20,19 @@ type Metrics struct {
 	MeanPeerCount float64 `json:"mean_peer_count"`
 	AllRoutingMs  float64 `json:"all_routing_ms"`
 	FlowMetrics
-	GoodputPercent Goodput                `json:"goodput_percent"`
-	Redundancy     Redundancy             `json:"redundancy"`
-	MeteredDataGB  float64                `json:"metered_data_gb"`
-	Policies       map[string]FlowMetrics `json:"policies"`
-	Decisions      Decisions              `json:"decisions"`
-	Events         []Event                `json:"events"`
-	Edits          Edits                  `json:"edits"`
-	Branch         Resources              `json:"branch"`
-	Hub            Resources              `json:"hub"`
-	HubLoads       []HubLoad              `json:"hub_loads"`
+	GoodputPercent Goodput `json:"goodput_percent"`
+	// ElasticGoodputRatio is what transfers received over what the links could fairly have given them. It is 0 without any.
+	ElasticGoodputRatio float64                `json:"elastic_goodput_ratio"`
+	Redundancy          Redundancy             `json:"redundancy"`
+	MeteredDataGB       float64                `json:"metered_data_gb"`
+	Policies            map[string]FlowMetrics `json:"policies"`
+	Decisions           Decisions              `json:"decisions"`
+	Events              []Event                `json:"events"`
+	Phases              []Phase                `json:"phases"`
+	Edits               Edits                  `json:"edits"`
+	Branch              Resources              `json:"branch"`
+	Hub                 Resources              `json:"hub"`
+	HubLoads            []HubLoad              `json:"hub_loads"`
 	// Endpoints is nil unless the run had real packets.
 	Endpoints *ByPriority[Endpoints] `json:"endpoints,omitempty"`
 	// Transactions is nil unless the run had any.
@@ -45,13 +49,19 @@ type analysis struct {
 	// flowsByClass points into flows.
 	flowsByClass ByPriority[[]*evaluatedFlow]
 
-	endpointSamples map[history.FlowID][]history.EndpointSample
+	endpointSamples  map[history.FlowID][]history.EndpointSample
+	disturbedPeriods map[mesh.SiteID][]history.Interval // see mergeDisturbances
+	faultRegions     [][]int                            // the affected regions of each of Activations
 }
 
 // Compute returns the figures of a run, and the series from which charts and pooled percentiles are made.
 func Compute(model *groundtruth.Model) (Metrics, Series) {
 	a := &analysis{Model: model, window: history.Interval{Start: model.History.Scenario.Warmup, End: model.History.Scenario.EndTime()}}
 	a.endpointSamples = groupEndpointSamples(model.History)
+	a.disturbedPeriods = mergeDisturbances(model.History.Disturbances)
+	for _, activation := range a.Activations {
+		a.faultRegions = append(a.faultRegions, a.listAffectedRegions(activation.Event))
+	}
 	a.flows = slices.Concat(parallel.MapChunks(model.Flows, flowsPerChunk, a.evaluateFlows)...)
 	pointers := make([]*evaluatedFlow, len(a.flows))
 	for index := range a.flows {
@@ -67,13 +77,15 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 	})
 	tasks.Go(func() { metrics.FlowMetrics, metrics.Policies = a.computeFlowMetrics() })
 	tasks.Go(func() {
-		goodput, volume := a.computeGoodput()
+		goodput, volume, deliveredShares := a.computeGoodput()
+		metrics.ElasticGoodputRatio = a.computeElasticGoodputRatio(deliveredShares)
 		metrics.CriticalLossPercent = computePercent(math.Round(volume.criticalLost), volume.criticalSent)
 		metrics.GoodputPercent, metrics.MeteredDataGB = goodput, convertToGigabytes(volume.metered)
 		metrics.Redundancy = a.computeRedundancy(volume)
 	})
 	tasks.Go(func() { metrics.Decisions = a.computeDecisions() })
 	tasks.Go(func() { metrics.Events, series.Recoveries, series.Recovered = a.computeEvents() })
+	tasks.Go(func() { metrics.Phases = a.computePhases() })
 	tasks.Go(func() { metrics.Edits = a.computeEdits() })
 	tasks.Go(func() { metrics.Branch, metrics.Hub = a.computeResources() })
 	tasks.Go(func() { metrics.HubLoads = a.computeHubLoads() })

@@ -46,7 +46,8 @@ func checkStoredFigures(t *testing.T, storedDirectory string, dataPlane history.
 	}
 	isInteractive := func(path cmp.Path) bool { return path.Last().String() == ".Interactive" }
 	options = append(options, cmp.FilterPath(isInteractive, cmp.Ignore()),
-		cmpopts.IgnoreFields(metrics.Metrics{}, "CriticalLossPercent"), cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0))
+		cmpopts.IgnoreFields(metrics.Metrics{}, "CriticalLossPercent", "Phases", "ElasticGoodputRatio"),
+		cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0))
 	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options...) +
 		cmp.Diff(expected.Series, actual.Series, options...); difference != "" {
 		t.Errorf("figures differ (-expected +actual):\n%s", difference)

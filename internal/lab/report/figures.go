@@ -16,7 +16,7 @@ func (r *Report) buildFigureTables(maxPolicyCount int) []table {
 	return []table{
 		r.buildSLATable(), r.buildEndpointTable(), r.buildTransactionTable(),
 		r.buildRecoveryTable(), r.buildEventTable(), r.buildRedundancyTable(),
-		r.buildPolicyTable(maxPolicyCount), r.buildCountTable(), r.buildDistributionTable(), r.buildHubTable(),
+		r.buildPolicyTable(maxPolicyCount), r.buildCountTable(), r.buildDistributionTable(), r.buildHubTable(), r.buildPhaseTable(),
 	}
 }
 
@@ -41,15 +41,17 @@ func (r *Report) buildHubTable() table {
 func (r *Report) buildSLATable() table {
 	result := table{
 		Title:   "Flow-seconds, the causes of avoidable time, and the promised waits",
-		Columns: []string{"flows", "total", "out of SLA", "avoidable", "share"},
+		Columns: []string{"flows", "total", "out of SLA", "share", "avoidable", "share"},
 	}
 	for _, cause := range metrics.AvoidableCauses {
 		result.Columns = append(result.Columns, strings.ReplaceAll(string(cause), "_", " "))
 	}
 	result.Columns = append(result.Columns, "failover wait", "quorum wait")
 	for class, seconds := range r.FlowSeconds.Classes() {
-		row := []string{class, FormatNumber(seconds.Total), FormatNumber(
-			seconds.OutOfSLA), FormatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
+		row := []string{
+			class, FormatNumber(seconds.Total), FormatNumber(seconds.OutOfSLA), formatPercent(seconds.GetOutOfSLAPercent()),
+			FormatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent),
+		}
 		for _, cause := range metrics.AvoidableCauses {
 			row = append(row, FormatNumber(seconds.AvoidableByCause[cause]))
 		}
@@ -126,11 +128,11 @@ func (r *Report) buildEventTable() table {
 // It omits policies without flows.
 func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 	result := table{
-		Title: "Busiest policies", Columns: []string{"policy", "flows", "refused", "avoidable", "cost ratio", "moves", "flows moved"},
+		Title: "Busiest policies", Columns: []string{"policy", "flows", "refused", "out of SLA", "avoidable", "cost ratio", "moves", "flows moved"},
 	}
 	addPolicy := func(name string, flows metrics.FlowMetrics) {
 		result.addRow(name, strconv.Itoa(flows.FlowCount), strconv.Itoa(flows.RefusedCount),
-			formatPercent(flows.FlowSeconds.All.AvoidablePercent),
+			formatPercent(flows.FlowSeconds.All.GetOutOfSLAPercent()), formatPercent(flows.FlowSeconds.All.AvoidablePercent),
 			formatRatio(flows.CostRatio), strconv.Itoa(flows.Moves.Total), formatPercent(flows.Moves.MovedFlowsPercent))
 	}
 	addPolicy("(all)", r.FlowMetrics)
@@ -147,6 +149,9 @@ func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 func (r *Report) buildCountTable() table {
 	result := table{Title: "Data, moves, edits and startup", Columns: []string{"figure", "value"}}
 	result.addRow("goodput", fmt.Sprintf("%.3f%%", r.GoodputPercent.All))
+	if r.ElasticGoodputRatio > 0 {
+		result.addRow("transfers' goodput over their fair share", formatRatio(r.ElasticGoodputRatio))
+	}
 	result.addRow("critical UDP packets lost", formatPercent(r.CriticalLossPercent))
 	result.addRow("data on metered uplinks (GB)", FormatNumber(r.MeteredDataGB))
 	for _, reason := range slices.Sorted(maps.Keys(r.Moves.ByReason)) {

@@ -71,6 +71,8 @@ type Run struct {
 	MeteredDataGB  float64                                 `json:"metered_data_gb"`
 	GoodputPercent float64                                 `json:"goodput_percent"`
 
+	ElasticGoodputRatio float64 `json:"elastic_goodput_ratio,omitempty"`
+
 	WorstRecoveryMs metrics.Recovery     `json:"worst_recovery_ms,omitzero"` // see metrics.Metrics.FindWorstRecovery
 	Redundancy      metrics.Redundancy   `json:"redundancy,omitzero"`
 	MeteredUses     []metrics.MeteredUse `json:"metered_uses,omitempty"` // of the events that have one
@@ -91,6 +93,7 @@ func (r *Run) copyFigures(figures *report.Report) {
 	r.MoveCount, r.FalseFailovers = figures.Moves.Total, figures.Moves.FalseFailures
 	r.ControlKbit, r.CostRatio = figures.Branch.ControlKbit.Mean, figures.CostRatio
 	r.MeteredDataGB, r.GoodputPercent = figures.MeteredDataGB, figures.GoodputPercent.All
+	r.ElasticGoodputRatio = figures.ElasticGoodputRatio
 	r.WorstRecoveryMs, r.Redundancy = figures.FindWorstRecovery(), figures.Redundancy
 	for _, event := range figures.Events {
 		if event.MeteredUse != (metrics.MeteredUse{}) {

@@ -113,7 +113,7 @@ func TestTableMarksFailedAndMissingRuns(t *testing.T) {
 	if err := mustSummarize(t, result, nil).WriteTable(&output); err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"a 2 1.5 0 7 -", "INCOMPLETE: the table has 2 of 3", "NOT VALID"} {
+	for _, expected := range []string{"a 2 1.5 0 7 0 -", "INCOMPLETE: the table has 2 of 3", "NOT VALID"} {
 		if !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
 			t.Errorf("table lacks %q:\n%s", expected, &output)
 		}

@@ -3,6 +3,7 @@ package suite
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -16,6 +17,7 @@ type column struct {
 
 var columns = []column{
 	{"VIOLATIONS", formatSum(countViolations)},
+	{"OUT OF SLA %", formatMean(func(run *Run) float64 { return run.FlowSeconds.All.GetOutOfSLAPercent() })},
 	{"P99 MS", formatRecoveryP99},
 	{"MOVES/1K", formatMean(func(run *Run) float64 { return 1000 * float64(run.MoveCount) / float64(max(run.FlowCount, 1)) })},
 	{"FALSE", formatSum(func(run *Run) float64 { return float64(run.FalseFailovers) })},
@@ -23,9 +25,11 @@ var columns = []column{
 	{"COST", formatMean(func(run *Run) float64 { return run.CostRatio })},
 	{"METERED MB", formatMean(func(run *Run) float64 { return 1000 * run.MeteredDataGB })},
 	{"GOODPUT %", formatMean(func(run *Run) float64 { return run.GoodputPercent })},
+	{"TRANSFERS", formatElasticGoodputRatio},
 }
 
 const legend = `CRITICAL %, ALL %: avoidable share of flow time, mean over seeds [95% interval]. RATIO: over the baseline, paired by seed.
+OUT OF SLA %: of all flow time, avoidable or not. TRANSFERS: elastic_goodput_ratio.
 P99 MS: recovery of critical flows. MOVES/1K: per 1,000 flows. FALSE: failovers from a path that had not failed.
 KBIT/S: control traffic of a branch. COST: cost_ratio. METERED MB: data on metered uplinks in a run.`
 
@@ -117,6 +121,14 @@ func formatSum(getFigure runFigure) func([]*Run) string {
 
 func formatMean(getFigure runFigure) func([]*Run) string {
 	return func(runs []*Run) string { return formatNumber(sumFigure(runs, getFigure) / float64(len(runs))) }
+}
+
+func formatElasticGoodputRatio(runs []*Run) string {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *Run) bool { return run.ElasticGoodputRatio == 0 })
+	if len(runs) == 0 {
+		return "-"
+	}
+	return formatMean(func(run *Run) float64 { return run.ElasticGoodputRatio })(runs)
 }
 
 func countViolations(run *Run) float64 {

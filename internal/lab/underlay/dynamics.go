@@ -170,6 +170,14 @@ func (d *Dynamics) getInelasticLoad(id LinkID) units.Rate {
 	return d.queues[id].inelasticLoad + d.queues[id].controlLoad + d.network.ForeignLoad(id)
 }
 
+// GetSpareCapacity returns the rate that the load which does not back off leaves of a link. It is math.MaxInt64 if the link is unlimited.
+func (d *Dynamics) GetSpareCapacity(id LinkID) units.Rate {
+	if capacity := d.Capacity(id); capacity != 0 {
+		return max(capacity-d.getInelasticLoad(id), 0)
+	}
+	return math.MaxInt64
+}
+
 // advanceQueue integrates a link's fluid backlog over elapsedTime and returns its state.
 func (d *Dynamics) advanceQueue(id LinkID, elapsedTime time.Duration) LinkState {
 	queue, capacity, buffer := &d.queues[id], d.Capacity(id), d.network.Queue(id).Buffer

@@ -1,7 +1,6 @@
 package underlay
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -114,11 +113,7 @@ func (d *Dynamics) buildElasticGroups() ([]*elasticGroup, map[LinkID]*elasticLin
 func (d *Dynamics) addElasticLink(id LinkID) *elasticLink {
 	d.elasticLinks = append(d.elasticLinks, id)
 	d.activateLink(id)
-	link := &elasticLink{buffer: d.network.Queue(id).Buffer, queue: &d.queues[id], limit: math.MaxInt64}
-	if capacity := d.Capacity(id); capacity != 0 {
-		link.limit = capacity - d.getInelasticLoad(id)
-	}
-	return link
+	return &elasticLink{buffer: d.network.Queue(id).Buffer, queue: &d.queues[id], limit: d.GetSpareCapacity(id)}
 }
 
 func (g *elasticGroup) updateShare() {
