@@ -47,6 +47,9 @@ func (d *daemon) connectThreads(options *gateway.Options) {
 
 // addLoopTasks runs the core and the shards of the gateway.
 func (d *daemon) addLoopTasks() {
+	for index := range max(len(d.shardLoops), 1) {
+		d.ports.GetSocketSet(index).SetPrefetcher(d.gateway.Shards().GetShard(index).Prefetch)
+	}
 	var network loop.Network = loop.NoNetwork{}
 	if len(d.shardLoops) == 0 {
 		network = d.ports.GetSocketSet(0)

@@ -53,6 +53,7 @@ func (s *SocketSet) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(no
 			queue.readBatch()
 		}
 	}
+	s.prefetchPendingLocked()
 	now := s.converter.Synchronize()
 	for queue := s.findEarliestQueue(); queue != nil; queue = s.findEarliestQueue() {
 		message := queue.takeDatagram()

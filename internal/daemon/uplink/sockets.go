@@ -18,6 +18,9 @@ type SocketSet struct {
 	selectTrafficClass func(mesh.Datagram) uint8 // may be nil
 	deferTransfer      func(mesh.Datagram) bool  // may be nil
 
+	prefetch   func([]mesh.Datagram)           // may be nil
+	prefetched [maxPrefetchCount]mesh.Datagram // scratch space for its argument
+
 	reader    Reader
 	converter *clock.Converter
 

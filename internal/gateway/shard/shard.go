@@ -79,7 +79,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 			s.rates.HandleDataSample(now, path, sample)
 		},
 		OnStateChange: links.handlePathState, OnTestPassed: links.handleTestPassed,
-		OnUplinkChange: links.handleUplinkState, OnPeerVersion: links.handlePeerVersion,
+		OnUplinkChange: links.handleUplinkState, OnPeerVersion: links.handlePeerVersion, Prefetch: s.prefetchTickWork,
 	})
 	var err error
 	s.transport, err = transport.New(now, transport.Options{

@@ -1,49 +1,41 @@
 package simulator
 
 import (
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// spinTime is how long a thread polls a latch before it blocks. It exceeds a hub's tick, the longest
-	// regular wait, because waking the blocked threads takes about as long as a window's work. See journal/simulator.md.
-	spinTime = 20 * time.Millisecond
-	// yieldInterval is how often a polling thread offers its core to the garbage collector and to other processes.
-	yieldInterval = 50 * time.Microsecond
+	// yieldInterval is how often a waiting thread offers its processor to the garbage collector and to other goroutines.
+	yieldInterval = time.Millisecond
+
+	futexWaitPrivate = 128
+	futexWakePrivate = 129
 )
 
-// latch is a one-time event whose waiters spin before they block. It is safe for concurrent use.
-type latch struct {
-	isSet   atomic.Bool
-	channel chan struct{}
-}
+// latch is a one-time event. The zero value is not set. It is safe for concurrent use.
+//
+// Its waiters sleep in the kernel and keep their processors, so one system call wakes them all. The runtime
+// would wake them one after another, which takes about as long as a window's work. See journal/simulator.md.
+type latch struct{ state atomic.Uint32 }
 
 func (l *latch) set() {
-	l.isSet.Store(true)
-	close(l.channel)
+	l.state.Store(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&l.state)), futexWakePrivate, math.MaxInt32)
 }
 
 func (l *latch) waitUntilSet() {
-	for startTime := time.Now(); time.Since(startTime) < spinTime; {
-		if l.pollUntilSet(yieldInterval) {
-			return
-		}
-		runtime.Gosched()
-		unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	}
-	<-l.channel
-}
-
-// pollUntilSet reports whether the latch was set within timeout.
-func (l *latch) pollUntilSet(timeout time.Duration) bool {
-	for startTime := time.Now(); !l.isSet.Load(); {
-		if time.Since(startTime) >= timeout {
-			return false
+	timeout := unix.NsecToTimespec(int64(yieldInterval))
+	for l.state.Load() == 0 {
+		// Each error means that the state must be read again: it has changed, or a signal or the timeout ended the wait.
+		_, _, errno := unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&l.state)), futexWaitPrivate, 0, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+		if errno == unix.ETIMEDOUT {
+			runtime.Gosched()
 		}
 	}
-	return true
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*history.H
 	if err := options.applyDefaults(len(s.Topology.Sites)); err != nil {
 		return nil, err
 	}
-	reserveHugePages(len(s.Topology.Sites))
+	tuneHeap(len(s.Topology.Sites))
 	sim, err := newSimulation(s, options)
 	if err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ const (
 
 // program is what a thread runs: the core of a gateway, or one of its shards.
 type program interface {
+	Prefetch(datagrams []mesh.Datagram)
 	Receive(now mesh.Time, datagram mesh.Datagram)
 	Advance(now mesh.Time)
 	NextDeadline() mesh.Time
@@ -109,11 +110,16 @@ func (t *thread) finishRead() {
 func (t *thread) readPackets(packetCount int) {
 	n := t.process.node
 	now := n.convertTime(n.now)
-	for _, received := range t.bufferedPackets[:packetCount] {
-		t.process.charge(receiveCost)
-		t.program.Receive(now, mesh.Datagram{
+	datagrams := n.worker.datagrams[:packetCount]
+	for index, received := range t.bufferedPackets[:packetCount] {
+		datagrams[index] = mesh.Datagram{
 			Uplink: received.toUplink, Remote: received.source, Payload: received.payload, ArrivalTime: n.convertTime(received.arrivalTime),
-		})
+		}
+	}
+	t.program.Prefetch(datagrams)
+	for index, received := range t.bufferedPackets[:packetCount] {
+		t.process.charge(receiveCost)
+		t.program.Receive(now, datagrams[index])
 		t.bufferedBytes[received.toUplink][received.urgency] -= len(received.payload) + packetOverhead
 		packetPool.Put(received)
 	}

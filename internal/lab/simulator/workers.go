@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // task is a part of a window's work that one thread runs, concurrently with the other tasks.
@@ -22,9 +23,10 @@ type worker struct {
 	transmitter *underlay.Transmitter
 	// dataTransmitter draws data packets. Its byte counts are not used, because flows are load already.
 	dataTransmitter *underlay.Transmitter
-	flowLoads       []shaping.FlowLoad    // since the last linkStepper.collectLoad
-	limitChanges    []shaping.LimitChange // likewise
-	paddingBytes    []underlay.LinkBytes  // likewise
+	datagrams       [readBatchSize]mesh.Datagram // scratch space for thread.readPackets
+	flowLoads       []shaping.FlowLoad           // since the last linkStepper.collectLoad
+	limitChanges    []shaping.LimitChange        // likewise
+	paddingBytes    []underlay.LinkBytes         // likewise
 }
 
 // workerPool runs the tasks of each window in parallel. The calling goroutine is workers[0].
@@ -47,12 +49,8 @@ type batch struct {
 	completed      latch
 }
 
-func newBatch() *batch {
-	return &batch{published: latch{channel: make(chan struct{})}, completed: latch{channel: make(chan struct{})}}
-}
-
 func newWorkerPool(workerCount int, network *underlay.Network) *workerPool {
-	first := newBatch()
+	first := &batch{}
 	pool := &workerPool{nextBatch: first}
 	for range workerCount {
 		pool.workers = append(pool.workers, &worker{
@@ -78,7 +76,7 @@ func (p *workerPool) runWorker(worker *worker, current *batch) {
 func (p *workerPool) runTasks(tasks []task) error {
 	if len(tasks) > 1 && len(p.workers) > 1 {
 		current := p.nextBatch
-		p.nextBatch = newBatch()
+		p.nextBatch = &batch{}
 		current.tasks, current.next = tasks, p.nextBatch
 		current.published.set()
 		p.runBatch(p.workers[0], current)

@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/mesh/prefetch"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -50,6 +51,8 @@ type Options struct {
 	IsForeign func(site mesh.SiteID) bool
 	// OnDataSample receives each reading of the counters of a path that carries flows. It may be nil.
 	OnDataSample func(now mesh.Time, path mesh.Path, sample mesh.DataSample)
+	// Prefetch, if not nil, prefetches what the other layers will read for work on path.
+	Prefetch func(path mesh.Path, work Work, depth prefetch.Depth)
 
 	// The callbacks must not call the Shard.
 	OnStateChange  func(now mesh.Time, monitor *Monitor)
@@ -157,6 +160,7 @@ func (p *Shard) StartTick(tickTime mesh.Time) {
 // ContinueTick sends scheduled probes and looks for overdue ones, on at most maxTickBatchSize paths.
 // It reports whether the tick is complete.
 func (p *Shard) ContinueTick(now mesh.Time) bool {
+	p.prefetchBatch(now)
 	for batchSize := 0; p.tickCursor < len(p.workTimes); p.tickCursor++ {
 		if now < p.workTimes[p.tickCursor] {
 			continue

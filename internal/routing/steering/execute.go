@@ -27,10 +27,11 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isS
 			continue
 		}
 		s.searchServingSites(now, group)
-		described := s.describeGroup(now, u, group, group.Policy)
-		if described.IsReviewDue = isReviewDue; s.planner.IsSettled(now, &described) {
+		summary := s.describeGroup(now, u, group, group.Policy)
+		if summary.IsReviewDue = isReviewDue; s.planner.IsSettled(now, &summary) {
 			continue
 		}
+		described := summary // This copy escapes to the heap, which a settled group must not pay for.
 		s.describeAlternatives(now, u, group, &described)
 		var plan *selector.Plan
 		u.timers, plan = s.planner.Step(now, described)

@@ -129,6 +129,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	// A stall must not release the moves of its whole duration at once.
 	s.elapsed = min(now.Sub(s.lastTickTime), 2*s.prober.TickInterval())
 	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
+	s.prefetchPathsInUse()
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
 	s.expireAlternativeWaits(now)
