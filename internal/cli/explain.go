@@ -64,6 +64,9 @@ func writeExplanation(output *textOutput, explanation *pathmeshv1.ExplainFlowRes
 	output.writeRow("SLA:", formatSLALimits(explanation))
 	output.writeRow("Redundancy:", explanation.Redundancy)
 	output.writeRow("Destination:", explanation.Destination)
+	if explanation.Route != nil {
+		output.writeRow("Route:", describeRoute(explanation.Route))
+	}
 	if decision := explanation.Flow.GetDecision(); decision != nil {
 		output.writeRow("Decision:", fmt.Sprintf("%s, %s ago, under version %s",
 			decision.Reason, formatSeconds(explanation.DecisionAgeSeconds), formatDecisionVersion(decision)))

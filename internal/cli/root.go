@@ -114,7 +114,7 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
 		newExportGenesisCommand, newFleetCommand,
-		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
+		newStatusCommand, newPeersCommand, newPathsCommand, newRoutesCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
 		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand,

@@ -90,7 +90,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for _, start := range []func() error{
 		d.loadIdentity, d.openStorage, d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
-		d.bindUplinks, d.manageServices, d.monitorReadiness, d.startServers,
+		d.bindUplinks, d.manageServices, d.importRoutes, d.monitorReadiness, d.startServers,
 	} {
 		if err := start(); err != nil {
 			return err

@@ -24,6 +24,7 @@ import (
 	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/routing/announce"
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
@@ -102,6 +103,7 @@ type Gateway struct {
 	steering  *steering.Steering
 	flows     *flow.Table
 	routes    *rib.RIB
+	speaker   *announce.Speaker
 	budget    *budget.Budget
 	copyMeter mesh.CopyMeter // the data plane, if it is one
 
@@ -158,7 +160,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		BytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay), StartDate: options.StartDate,
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
 	})
-	g.routes = rib.New(active)
+	g.startRouting(now, active, &options)
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
@@ -211,6 +213,7 @@ func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 // Advance does the work that is due. Each component runs after those whose results
 // it consumes, so that a timeout, the moves and their bindings take one wake-up.
 func (g *Gateway) Advance(now mesh.Time) {
+	g.advanceRoutes(now)
 	if isTick := g.shards.StartStep(now); isTick || g.steering.HasWork(now) {
 		g.shards.Lock()
 		if isTick {
@@ -235,7 +238,8 @@ func (g *Gateway) advancePlane(now mesh.Time) {
 
 // NextDeadline returns the latest time at which Advance must be called.
 func (g *Gateway) NextDeadline() mesh.Time {
-	return min(g.shards.NextDeadline(), g.steering.NextDeadline(), g.flows.NextDeadline(), g.plane.NextDeadline(), g.queries.NextDeadline())
+	return min(g.shards.NextDeadline(), g.steering.NextDeadline(), g.flows.NextDeadline(), g.plane.NextDeadline(), g.queries.NextDeadline(),
+		g.speaker.NextDeadline())
 }
 
 // SetUplinkPresent applies the kernel's link state of a local uplink.
@@ -271,6 +275,7 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
 }
 
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
+	g.speaker.SetConfig(now, next)
 	g.routes.SetConfig(next)
 	g.shards.Lock()
 	g.shards.SetConfig(now, next, g.plane.SnapshotFormerEndpoints())

@@ -1326,7 +1326,9 @@ type ExplainFlowResponse struct {
 	// The policy denies the flow. Only policy and destination are then set.
 	Denied bool `protobuf:"varint,12,opt,name=denied,proto3" json:"denied,omitempty"`
 	// The policy's redundancy: none, auto or always.
-	Redundancy    string `protobuf:"bytes,13,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
+	Redundancy string `protobuf:"bytes,13,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
+	// The route of the destination address, if that selects the destination.
+	Route         *Route `protobuf:"bytes,14,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1450,6 +1452,13 @@ func (x *ExplainFlowResponse) GetRedundancy() string {
 		return x.Redundancy
 	}
 	return ""
+}
+
+func (x *ExplainFlowResponse) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
 }
 
 type Candidate struct {
@@ -2300,7 +2309,7 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pathmesh/v1/fleet.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
+	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pathmesh/v1/fleet.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\x1a\x18pathmesh/v1/routes.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xf9\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
@@ -2419,7 +2428,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x12ExplainFlowRequest\x12\x19\n" +
 	"\aflow_id\x18\x01 \x01(\x04H\x00R\x06flowId\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.pathmesh.v1.OpenFlowRequestH\x00R\arequestB\t\n" +
-	"\asubject\"\xef\x04\n" +
+	"\asubject\"\x99\x05\n" +
 	"\x13ExplainFlowResponse\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12-\n" +
@@ -2438,7 +2447,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x06denied\x18\f \x01(\bR\x06denied\x12\x1e\n" +
 	"\n" +
 	"redundancy\x18\r \x01(\tR\n" +
-	"redundancyB\x13\n" +
+	"redundancy\x12(\n" +
+	"\x05route\x18\x0e \x01(\v2\x12.pathmesh.v1.RouteR\x05routeB\x13\n" +
 	"\x11_latency_limit_msB\x12\n" +
 	"\x10_jitter_limit_msB\x15\n" +
 	"\x13_loss_limit_percent\"\xd1\x01\n" +
@@ -2508,11 +2518,13 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"Q\n" +
 	"\x19SetServiceDrainedResponse\x124\n" +
-	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\x86\x06\n" +
+	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\xd5\x06\n" +
 	"\rStatusService\x12J\n" +
 	"\tGetStatus\x12\x1d.pathmesh.v1.GetStatusRequest\x1a\x1e.pathmesh.v1.GetStatusResponse\x12J\n" +
 	"\tListPeers\x12\x1d.pathmesh.v1.ListPeersRequest\x1a\x1e.pathmesh.v1.ListPeersResponse\x12J\n" +
-	"\tListPaths\x12\x1d.pathmesh.v1.ListPathsRequest\x1a\x1e.pathmesh.v1.ListPathsResponse\x12P\n" +
+	"\tListPaths\x12\x1d.pathmesh.v1.ListPathsRequest\x1a\x1e.pathmesh.v1.ListPathsResponse\x12M\n" +
+	"\n" +
+	"ListRoutes\x12\x1e.pathmesh.v1.ListRoutesRequest\x1a\x1f.pathmesh.v1.ListRoutesResponse\x12P\n" +
 	"\vExplainFlow\x12\x1f.pathmesh.v1.ExplainFlowRequest\x1a .pathmesh.v1.ExplainFlowResponse\x12M\n" +
 	"\n" +
 	"ListEvents\x12\x1e.pathmesh.v1.ListEventsRequest\x1a\x1f.pathmesh.v1.ListEventsResponse\x12M\n" +
@@ -2571,13 +2583,16 @@ var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*Path)(nil),                      // 32: pathmesh.v1.Path
 	(*OpenFlowRequest)(nil),           // 33: pathmesh.v1.OpenFlowRequest
 	(*Flow)(nil),                      // 34: pathmesh.v1.Flow
-	(*timestamppb.Timestamp)(nil),     // 35: google.protobuf.Timestamp
-	(*SLABreach)(nil),                 // 36: pathmesh.v1.SLABreach
-	(*FiveTuple)(nil),                 // 37: pathmesh.v1.FiveTuple
-	(*GetHistoryRequest)(nil),         // 38: pathmesh.v1.GetHistoryRequest
-	(*ListPathSamplesRequest)(nil),    // 39: pathmesh.v1.ListPathSamplesRequest
-	(*GetHistoryResponse)(nil),        // 40: pathmesh.v1.GetHistoryResponse
-	(*ListPathSamplesResponse)(nil),   // 41: pathmesh.v1.ListPathSamplesResponse
+	(*Route)(nil),                     // 35: pathmesh.v1.Route
+	(*timestamppb.Timestamp)(nil),     // 36: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 37: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 38: pathmesh.v1.FiveTuple
+	(*ListRoutesRequest)(nil),         // 39: pathmesh.v1.ListRoutesRequest
+	(*GetHistoryRequest)(nil),         // 40: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 41: pathmesh.v1.ListPathSamplesRequest
+	(*ListRoutesResponse)(nil),        // 42: pathmesh.v1.ListRoutesResponse
+	(*GetHistoryResponse)(nil),        // 43: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 44: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
@@ -2601,44 +2616,47 @@ var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	34, // 18: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
 	20, // 19: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
 	16, // 20: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	8,  // 21: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	19, // 22: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	35, // 23: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	32, // 24: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	20, // 25: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	36, // 26: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	21, // 27: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
-	8,  // 28: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	8,  // 29: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	37, // 30: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	32, // 31: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
-	37, // 32: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
-	32, // 33: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
-	5,  // 34: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	3,  // 35: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 36: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	9,  // 37: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	12, // 38: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	14, // 39: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	17, // 40: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	38, // 41: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	39, // 42: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	22, // 43: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	24, // 44: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 45: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	10, // 46: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	13, // 47: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	15, // 48: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	18, // 49: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	40, // 50: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	41, // 51: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	23, // 52: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	25, // 53: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	45, // [45:54] is the sub-list for method output_type
-	36, // [36:45] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	35, // 21: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
+	8,  // 22: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	19, // 23: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	36, // 24: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	32, // 25: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	20, // 26: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	37, // 27: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	21, // 28: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	8,  // 29: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	8,  // 30: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	38, // 31: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	32, // 32: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	38, // 33: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	32, // 34: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	5,  // 35: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	3,  // 36: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 37: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	9,  // 38: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	12, // 39: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	39, // 40: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
+	14, // 41: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	17, // 42: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	40, // 43: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	41, // 44: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	22, // 45: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	24, // 46: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 47: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	10, // 48: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	13, // 49: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	42, // 50: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
+	15, // 51: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	18, // 52: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	43, // 53: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	44, // 54: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	23, // 55: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	25, // 56: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	47, // [47:57] is the sub-list for method output_type
+	37, // [37:47] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2650,6 +2668,7 @@ func file_pathmesh_v1_status_proto_init() {
 	file_pathmesh_v1_flow_proto_init()
 	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()
+	file_pathmesh_v1_routes_proto_init()
 	file_pathmesh_v1_status_proto_msgTypes[14].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),

@@ -15,7 +15,6 @@ import (
 
 // Reader is the read-only part of a bart.Table.
 type Reader interface {
-	Size() int
 	OverlapsPrefix(netip.Prefix) bool
 	Get(netip.Prefix) (mesh.Destination, bool)
 	Lookup(netip.Addr) (mesh.Destination, bool)

@@ -46,6 +46,7 @@ type fileSpec struct {
 	LogFormat           string            `yaml:"log_format"`
 	Uplinks             []uplinkSpec      `yaml:"uplinks"`
 	LANs                []lanSpec         `yaml:"lan"`
+	Routes              Routes            `yaml:"routes"`
 	Services            []serviceSpec     `yaml:"services"`
 	Forwarder           Forwarder         `yaml:"forwarder"`
 }
@@ -90,6 +91,7 @@ func (spec *fileSpec) resolve(baseDirectory string) (*Settings, error) {
 		s.setServices(spec.Services),
 		s.setForwarder(spec.Forwarder),
 		s.setLANs(spec.LANs),
+		s.setRoutes(spec.Routes),
 		validateCleartextRoutes(spec.Forwarder.CleartextRoutes),
 	)
 	return s, err

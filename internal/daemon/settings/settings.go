@@ -41,6 +41,7 @@ type Settings struct {
 	LogJSON            bool
 	Uplinks            []Uplink
 	LANs               []LAN // nil if the file omits the setting, and empty if it lists none
+	Routes             Routes
 	Services           []Service
 	Forwarder          Forwarder
 

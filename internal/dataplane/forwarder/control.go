@@ -151,6 +151,9 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *rib.Table,
 	if hasMore {
 		f.options.Wake()
 	}
+	if previous != active && previous.Config == active.Config {
+		f.followLearnedRoutes(now, table)
+	}
 	f.releaseRecordedEntries(now, table)
 	if now >= f.control.nextSweepTime {
 		f.control.nextSweepTime = now.Add(sweepStepInterval)
@@ -415,10 +418,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 	switch {
 	case !info.Inbound && f.isMisrouted(e, current):
-		_ = table.Close(now, info.ID)
-		if !f.rerouteEntry(now, table, e) {
-			f.deleteEntry(now, table, e)
-		}
+		f.closeMisroutedFlow(now, table, e, info.ID)
 	case info.Inbound || current.HasClientLease():
 		// The remote site or a client of the Flow API controls the flow.
 		if !info.Inbound && latest != previous {

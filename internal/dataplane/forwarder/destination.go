@@ -49,6 +49,27 @@ func (f *Forwarder) isMisrouted(e *entry, owned *flow.Flow) bool {
 	return !owned.HasClientLease() || info.Service == 0 || info.Service != destination.Service
 }
 
+// closeMisroutedFlow closes the owned flow of e, which has id. The next packet opens one to the present destination.
+func (f *Forwarder) closeMisroutedFlow(now mesh.Time, table *flow.Table, e *entry, id flow.ID) {
+	_ = table.Close(now, id) // The flow exists and is owned.
+	if !f.rerouteEntry(now, table, e) {
+		f.deleteEntry(now, table, e)
+	}
+}
+
+// followLearnedRoutes closes the flows whose site has just withdrawn their route. The sweep does so beyond maxVisitsPerStep entries.
+func (f *Forwarder) followLearnedRoutes(now mesh.Time, table *flow.Table) {
+	active := f.config.Load()
+	for _, e := range f.control.sweepQueue[:min(len(f.control.sweepQueue), maxVisitsPerStep)] {
+		if e.control.isDeleted || e.path.Site == 0 || active.OwnsAddress(e.path.Site, e.key.FiveTuple().Destination.Addr()) || f.cache.isReplaced(e) {
+			continue
+		}
+		if owned := findFlow(table, e); owned != nil && owned.Group() != nil && !e.isDenied && f.isMisrouted(e, owned) {
+			f.closeMisroutedFlow(now, table, e, owned.Info().ID)
+		}
+	}
+}
+
 // rerouteEntry keeps e, whose flow has ended, if an edit took its destination from that flow's site and only e knows
 // that the local host is its initiator. It reports whether it did.
 func (f *Forwarder) rerouteEntry(now mesh.Time, table *flow.Table, e *entry) bool {

@@ -21,6 +21,8 @@ import (
 // StepDuration is the resolution of virtual time, and the duration of every transmission and disk write.
 const StepDuration = 10 * time.Millisecond
 
+const startTime = mesh.Time(time.Hour)
+
 // Mesh is a set of gateways on a network without capacity limits.
 type Mesh struct {
 	Now   mesh.Time
@@ -65,7 +67,7 @@ type Impairment func(isOutbound bool) (delay time.Duration, isDropped bool)
 // modifiers may change each gateway's options.
 func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.Options)) *Mesh {
 	tb.Helper()
-	m := &Mesh{Now: mesh.Time(time.Hour), uplinks: make(map[netip.AddrPort]nodeUplink)}
+	m := &Mesh{Now: startTime, uplinks: make(map[netip.AddrPort]nodeUplink)}
 	for site := range genesis.InstalledSites() {
 		node := &Node{Site: site, OnFlowEvent: func(flow.Event) {}, OnWakeup: func(time.Duration) {}, mesh: m}
 		options := gateway.Options{
@@ -99,7 +101,11 @@ func (n *Node) Restart(tb testing.TB) {
 	n.TakeDatagrams() // Those in flight reach the new gateway.
 	n.jobs = nil
 	var err error
-	if n.Gateway, err = gateway.New(n.mesh.Now, n.options); err != nil {
+	options := n.options
+	if !options.StartDate.IsZero() { // It is the date at which the mesh started.
+		options.StartDate = options.StartDate.Add(n.mesh.Now.Sub(startTime))
+	}
+	if n.Gateway, err = gateway.New(n.mesh.Now, options); err != nil {
 		tb.Fatalf("start %s: %v", n.Site.Name, err)
 	}
 	n.options.Seed[0]++ // The seed must differ at every start.
@@ -136,7 +142,7 @@ func (n *Node) deliverDatagram(now mesh.Time, datagram mesh.Datagram) {
 }
 
 func (n *Node) handleWakeup(now mesh.Time) {
-	startTime := time.Now()
+	wakeupTime := time.Now()
 	arrivedCount := 0
 	for ; arrivedCount < len(n.inbox) && n.inbox[arrivedCount].ArrivalTime <= now; arrivedCount++ {
 		n.deliverDatagram(now, n.inbox[arrivedCount])
@@ -156,7 +162,7 @@ func (n *Node) handleWakeup(now mesh.Time) {
 		}
 	}
 	n.Advance(now)
-	n.OnWakeup(time.Since(startTime))
+	n.OnWakeup(time.Since(wakeupTime))
 }
 
 // SendDatagram implements mesh.DatagramSender.

@@ -80,6 +80,14 @@ func (r *RIB) Preview(next *config.Config, segment mesh.SegmentID) *Table {
 // CountRoutes returns how many of the routes that site announces are in use.
 func (r *RIB) CountRoutes(site mesh.SiteID) RouteCounts { return r.announcements[site].counts }
 
+// CountAllRoutes returns the sums of CountRoutes over all sites.
+func (r *RIB) CountAllRoutes() (total RouteCounts) {
+	for _, entry := range r.announcements {
+		total = RouteCounts{total.Accepted + entry.counts.Accepted, total.Refused + entry.counts.Refused}
+	}
+	return total
+}
+
 // ListAnnouncingSites returns the sites whose announcement of route is accepted, in ID order. The caller must not modify the result.
 func (r *RIB) ListAnnouncingSites(route Route) []mesh.SiteID {
 	table := r.Table(route.Segment)

@@ -87,8 +87,8 @@ func (t *Table) HasSameLearnedServices(other *Table) bool {
 	return t.learnedServices.HasSameServices(other.learnedServices)
 }
 
-// PrefixCount returns the number of prefixes that have a route.
-func (t *Table) PrefixCount() int { return t.routes.Size() }
+// GetRoute returns the destination of exactly prefix.
+func (t *Table) GetRoute(prefix netip.Prefix) (mesh.Destination, bool) { return t.routes.Get(prefix) }
 
 // IterateContaining iterates over the routes whose prefix contains or equals prefix, the longest first.
 func (t *Table) IterateContaining(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -23,6 +24,9 @@ func (s *Steering) getPreference(site mesh.SiteID) config.RoutePreference {
 // keepPreferredSites returns sites without those whose preference is below that of one to which flowPolicy has a live path.
 // A more preferred site without such a path stays, so that plans test it. sites is not modified.
 func (s *Steering) keepPreferredSites(sites []mesh.SiteID, flowPolicy *policy.Policy) []mesh.SiteID {
+	if len(sites) < 2 {
+		return sites
+	}
 	var best config.RoutePreference
 	for _, site := range sites {
 		if preference := s.getPreference(site); preference > best && s.hasPermittedPath(site, flowPolicy) {
@@ -48,4 +52,54 @@ func (s *Steering) appendPreferredSites(sites []mesh.SiteID, now mesh.Time, dest
 		}
 	}
 	return sites
+}
+
+// SiteVerdict says whether a site takes the new flows to a destination.
+type SiteVerdict uint8
+
+// The verdicts. A site that nothing has probed yet counts as answering.
+const (
+	SiteChosen SiteVerdict = iota
+	SiteLocal
+	SitePlanned
+	SiteSilent
+	SiteWithdrawn
+	SiteLessPreferred
+)
+
+// SiteStatus is one site of a destination.
+type SiteStatus struct {
+	Site       mesh.SiteID
+	Preference config.RoutePreference
+	Verdict    SiteVerdict
+}
+
+// ExplainSites returns the sites of destination by descending preference, for a new flow of flowPolicy. It sends no probe.
+func (s *Steering) ExplainSites(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) (statuses []SiteStatus) {
+	for _, site := range s.listSites(destination) {
+		if s.config.Site(site) != nil {
+			statuses = append(statuses, SiteStatus{Site: site, Preference: s.getPreference(site)})
+		}
+	}
+	slices.SortStableFunc(statuses, func(a, b SiteStatus) int { return cmp.Compare(b.Preference, a.Preference) })
+	availableSites := s.listAvailableSites(now, destination, flowPolicy)
+	var chosenPreference config.RoutePreference
+	for index := range statuses {
+		status := &statuses[index]
+		switch peer := s.prober.FindPeer(status.Site); {
+		case status.Site == s.prober.Site().ID:
+			status.Verdict = SiteLocal
+		case s.config.Site(status.Site).IsPlanned():
+			status.Verdict = SitePlanned
+		case peer != nil && !peer.IsReachable():
+			status.Verdict = SiteSilent
+		case !slices.Contains(availableSites, status.Site):
+			status.Verdict = SiteWithdrawn
+		case status.Preference < chosenPreference:
+			status.Verdict = SiteLessPreferred
+		default:
+			chosenPreference = status.Preference
+		}
+	}
+	return statuses
 }

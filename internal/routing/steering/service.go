@@ -22,10 +22,14 @@ func (s *Steering) listSites(destination mesh.Destination) []mesh.SiteID {
 	return nil
 }
 
-// listServingSites returns the sites of destination that may take new flows of flowPolicy: those whose service state is no worse than
-// that of any site that they can reach, and then likewise their route preference. So a failed health check has no effect if all sites
-// have one. The caller must not modify the result.
+// listServingSites returns the sites of destination that may take new flows of flowPolicy. The caller must not modify the result.
 func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []mesh.SiteID {
+	return s.keepPreferredSites(s.listAvailableSites(now, destination, flowPolicy), flowPolicy)
+}
+
+// listAvailableSites returns the sites of destination whose service state is no worse than that of any site that flows
+// of flowPolicy can reach. So a failed health check has no effect if all sites have one. The caller must not modify the result.
+func (s *Steering) listAvailableSites(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []mesh.SiteID {
 	sites := s.listSites(destination)
 	if destination.Service == 0 {
 		return sites
@@ -40,10 +44,10 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination,
 			bestState = min(bestState, getState(site))
 		}
 	}
-	if worstState > bestState {
-		sites = slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
+	if worstState <= bestState {
+		return sites
 	}
-	return s.keepPreferredSites(sites, flowPolicy)
+	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
 }
 
 // hasPermittedPath reports whether a path to site that flowPolicy permits is alive.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 
 	"connectrpc.com/connect"
 
@@ -20,6 +21,7 @@ import (
 // explainSubject is a flow to explain.
 type explainSubject struct {
 	destination mesh.Destination
+	address     netip.Addr // of the remote host; invalid without a tuple
 	policy      *policy.Policy
 	liveFlow    *flow.Flow // nil for a hypothetical flow
 	isDenied    bool       // by policy
@@ -36,6 +38,7 @@ func (s *StatusService) ExplainFlow(
 		}
 		candidates := g.ExplainFlow(now, subject.destination, subject.policy)
 		response = encoder{g.Config(), s.localSite}.encodeExplanation(now, subject, candidates)
+		explainRoute(now, g, subject, response)
 		if subject.liveFlow != nil {
 			response.Flow.Copies = encodeCopyCounters(s.host.Copies.readFlowCounters(new(subject.liveFlow.Info())))
 		}
@@ -61,6 +64,7 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 		if liveFlow == nil {
 			denial := g.Config().FindDenial(s.localSite, described.Policy.ID, described.Tuple)
 			subject := explainSubject{destination: described.Destination, policy: cmp.Or(denial, described.Policy), isDenied: denial != nil}
+			subject.address = described.Tuple.Destination.Addr()
 			return subject, nil
 		}
 	}
@@ -69,7 +73,8 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 			fmt.Errorf("this gateway owns no flow with ID %d; explain an inbound flow by its tuple or at its remote site", request.GetFlowId()))
 	}
 	if group := liveFlow.Group(); group != nil {
-		return explainSubject{destination: group.Destination, policy: group.Policy, liveFlow: liveFlow}, nil
+		address := liveFlow.Info().Tuple.FiveTuple().Destination.Addr()
+		return explainSubject{destination: group.Destination, address: address, policy: group.Policy, liveFlow: liveFlow}, nil
 	}
 	info, policies := liveFlow.Info(), g.Config().Policies
 	if !info.Inbound {

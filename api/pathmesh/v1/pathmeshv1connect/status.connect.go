@@ -39,6 +39,9 @@ const (
 	StatusServiceListPeersProcedure = "/pathmesh.v1.StatusService/ListPeers"
 	// StatusServiceListPathsProcedure is the fully-qualified name of the StatusService's ListPaths RPC.
 	StatusServiceListPathsProcedure = "/pathmesh.v1.StatusService/ListPaths"
+	// StatusServiceListRoutesProcedure is the fully-qualified name of the StatusService's ListRoutes
+	// RPC.
+	StatusServiceListRoutesProcedure = "/pathmesh.v1.StatusService/ListRoutes"
 	// StatusServiceExplainFlowProcedure is the fully-qualified name of the StatusService's ExplainFlow
 	// RPC.
 	StatusServiceExplainFlowProcedure = "/pathmesh.v1.StatusService/ExplainFlow"
@@ -67,6 +70,8 @@ type StatusServiceClient interface {
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	// Returns the measured paths to one peer or to all.
 	ListPaths(context.Context, *v1.ListPathsRequest) (*v1.ListPathsResponse, error)
+	// Returns the static and learned routes, or those that contain an address.
+	ListRoutes(context.Context, *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error)
 	// Evaluates the candidate paths of a live or hypothetical flow. It opens no flow.
 	ExplainFlow(context.Context, *v1.ExplainFlowRequest) (*v1.ExplainFlowResponse, error)
 	// Returns the retained events, oldest first.
@@ -108,6 +113,12 @@ func NewStatusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+StatusServiceListPathsProcedure,
 			connect.WithSchema(statusServiceMethods.ByName("ListPaths")),
+			connect.WithClientOptions(opts...),
+		),
+		listRoutes: connect.NewClient[v1.ListRoutesRequest, v1.ListRoutesResponse](
+			httpClient,
+			baseURL+StatusServiceListRoutesProcedure,
+			connect.WithSchema(statusServiceMethods.ByName("ListRoutes")),
 			connect.WithClientOptions(opts...),
 		),
 		explainFlow: connect.NewClient[v1.ExplainFlowRequest, v1.ExplainFlowResponse](
@@ -154,6 +165,7 @@ type statusServiceClient struct {
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	listPeers         *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
 	listPaths         *connect.Client[v1.ListPathsRequest, v1.ListPathsResponse]
+	listRoutes        *connect.Client[v1.ListRoutesRequest, v1.ListRoutesResponse]
 	explainFlow       *connect.Client[v1.ExplainFlowRequest, v1.ExplainFlowResponse]
 	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
@@ -183,6 +195,15 @@ func (c *statusServiceClient) ListPeers(ctx context.Context, req *v1.ListPeersRe
 // ListPaths calls pathmesh.v1.StatusService.ListPaths.
 func (c *statusServiceClient) ListPaths(ctx context.Context, req *v1.ListPathsRequest) (*v1.ListPathsResponse, error) {
 	response, err := c.listPaths.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRoutes calls pathmesh.v1.StatusService.ListRoutes.
+func (c *statusServiceClient) ListRoutes(ctx context.Context, req *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error) {
+	response, err := c.listRoutes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -251,6 +272,8 @@ type StatusServiceHandler interface {
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	// Returns the measured paths to one peer or to all.
 	ListPaths(context.Context, *v1.ListPathsRequest) (*v1.ListPathsResponse, error)
+	// Returns the static and learned routes, or those that contain an address.
+	ListRoutes(context.Context, *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error)
 	// Evaluates the candidate paths of a live or hypothetical flow. It opens no flow.
 	ExplainFlow(context.Context, *v1.ExplainFlowRequest) (*v1.ExplainFlowResponse, error)
 	// Returns the retained events, oldest first.
@@ -288,6 +311,12 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 		StatusServiceListPathsProcedure,
 		svc.ListPaths,
 		connect.WithSchema(statusServiceMethods.ByName("ListPaths")),
+		connect.WithHandlerOptions(opts...),
+	)
+	statusServiceListRoutesHandler := connect.NewUnaryHandlerSimple(
+		StatusServiceListRoutesProcedure,
+		svc.ListRoutes,
+		connect.WithSchema(statusServiceMethods.ByName("ListRoutes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	statusServiceExplainFlowHandler := connect.NewUnaryHandlerSimple(
@@ -334,6 +363,8 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 			statusServiceListPeersHandler.ServeHTTP(w, r)
 		case StatusServiceListPathsProcedure:
 			statusServiceListPathsHandler.ServeHTTP(w, r)
+		case StatusServiceListRoutesProcedure:
+			statusServiceListRoutesHandler.ServeHTTP(w, r)
 		case StatusServiceExplainFlowProcedure:
 			statusServiceExplainFlowHandler.ServeHTTP(w, r)
 		case StatusServiceListEventsProcedure:
@@ -365,6 +396,10 @@ func (UnimplementedStatusServiceHandler) ListPeers(context.Context, *v1.ListPeer
 
 func (UnimplementedStatusServiceHandler) ListPaths(context.Context, *v1.ListPathsRequest) (*v1.ListPathsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.ListPaths is not implemented"))
+}
+
+func (UnimplementedStatusServiceHandler) ListRoutes(context.Context, *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.ListRoutes is not implemented"))
 }
 
 func (UnimplementedStatusServiceHandler) ExplainFlow(context.Context, *v1.ExplainFlowRequest) (*v1.ExplainFlowResponse, error) {

@@ -1,0 +1,114 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// routeImporter gives the core the routes of the setting routes.import_table to announce.
+type routeImporter struct {
+	daemon    *daemon
+	startTime mesh.Time
+	routes    atomic.Pointer[rib.Set] // nil until the table has been read
+	applied   *rib.Set                // only for the core's goroutine
+}
+
+// noRoutes is a value of routeImporter.routes.
+var noRoutes rib.Set
+
+func (d *daemon) importRoutes() error {
+	importer := &routeImporter{daemon: d, startTime: clock.Read()}
+	if d.settings.Routes.ImportTable == 0 {
+		importer.routes.Store(&noRoutes) // It withdraws what the site announced under earlier settings.
+	} else {
+		d.addTask(importer.watchTable)
+	}
+	d.loop.SubscribeFlush(importer.applyRoutes)
+	return nil
+}
+
+// applyRoutes runs on the core's goroutine. A forwarder that is catching up delivers nothing, so the site then withdraws
+// its routes, but only after the time for which established flows would wait for a silent site: leaving resets them.
+func (i *routeImporter) applyRoutes(now mesh.Time, g *gateway.Gateway) {
+	routes := i.routes.Load()
+	if i.daemon.settings.Forwarder.Enabled && isCatchingUp(g) {
+		if now.Sub(i.startTime) < config.DefaultFailoverDelay {
+			return
+		}
+		routes = &noRoutes
+	}
+	if routes != i.applied {
+		i.applied = routes
+		g.Speaker().SetLocalRoutes(now, *routes)
+	}
+}
+
+// watchTable keeps the last routes that it could read.
+func (i *routeImporter) watchTable(ctx context.Context) error {
+	table := i.daemon.settings.Routes.ImportTable
+	changes := rtnl.WatchChanges(ctx, table)
+	for ctx.Err() == nil {
+		var retry <-chan time.Time
+		if routes, err := readImportTable(i.daemon.settings); err != nil {
+			i.daemon.logger.Warn("the site's announced routes may be out of date", "import_table", table, "error", err)
+			retry = time.After(rtnl.RetryInterval)
+		} else if previous := i.routes.Load(); previous == nil || *previous != routes {
+			i.routes.Store(&routes)
+			i.daemon.loop.Wake()
+		}
+		select {
+		case <-changes:
+		case <-retry:
+		}
+	}
+	return nil
+}
+
+// readImportTable returns the table's unicast routes. With a forwarder, a route counts only if it leads to a LAN interface, because
+// decrypted packets leave by no other. That also excludes the mesh's own routes, which a routing daemon may pass back.
+func readImportTable(local *settings.Settings) (rib.Set, error) {
+	links, err := uplink.ReadLinks()
+	if err != nil {
+		return "", err
+	}
+	segmentByLink := map[int]mesh.SegmentID{}
+	for _, link := range links {
+		index := slices.IndexFunc(local.LANs, func(lan settings.LAN) bool { return lan.Interface == link.Name })
+		if index >= 0 && link.IsUp {
+			segmentByLink[link.Index] = local.LANs[index].Segment
+		} else if !local.Forwarder.Enabled && link.IsUp {
+			segmentByLink[link.Index] = mesh.DefaultSegment
+		}
+	}
+	conn, err := rtnl.Dial()
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	entries, err := conn.ListRoutes(local.Routes.ImportTable)
+	if err != nil {
+		return "", fmt.Errorf("list routes: %w", err)
+	}
+	var routes []rib.Route
+	for _, entry := range entries {
+		for _, nextHop := range entry.NextHops {
+			if segment, isLAN := segmentByLink[nextHop.LinkIndex]; isLAN && policy.ValidatePrefix(entry.Prefix) == nil {
+				routes = append(routes, rib.Route{Prefix: entry.Prefix, Segment: segment})
+			}
+		}
+	}
+	return rib.NewSet(routes), nil
+}

@@ -1,0 +1,172 @@
+package announce_test
+
+import (
+	"flag"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/testing/heaptest"
+)
+
+var (
+	benchmarkSiteCount  = flag.Int("route-sites", 120, "the number of gateways of BenchmarkMesh, at least 120")
+	benchmarkRouteCount = flag.Int("route-count", 10_000, "the number of routes of BenchmarkMesh, at least 10,000")
+)
+
+const (
+	relayCount = 10
+	// dataCenter is a relay and no replica. It has half of the routes, and the branches from firstBusyBranch on share the others.
+	dataCenter      mesh.SiteID = 6
+	firstBusyBranch mesh.SiteID = relayCount + 1
+	busyBranchCount             = 100
+)
+
+// meshBenchmark is a mesh with a one-way delay of 30 ms between any two sites, and without capacity limits.
+type meshBenchmark struct {
+	*fixture
+	b *testing.B
+	// meteredBytes counts what the last site, which announces nothing, sends and receives, with IP headers.
+	meteredBytes int
+	// nextIndexes holds the lowest prefix index that each origin still announces.
+	nextIndexes map[mesh.SiteID]int
+}
+
+type meteringSender struct {
+	mesh.DatagramSender
+	isMetered func(remote netip.AddrPort) bool
+	byteCount *int
+}
+
+func (s meteringSender) SendDatagram(datagram mesh.Datagram) {
+	if s.isMetered(datagram.Remote) {
+		*s.byteCount += len(datagram.Payload) + mesh.IPv4HeadersSize
+	}
+	s.DatagramSender.SendDatagram(datagram)
+}
+
+func newMeshBenchmark(b *testing.B) *meshBenchmark {
+	m, inventory := &meshBenchmark{b: b, nextIndexes: map[mesh.SiteID]int{}}, newInventory(*benchmarkSiteCount)
+	for index := range relayCount {
+		inventory.Sites[index].Relay = true
+	}
+	inventory.Services = nil
+	lastUplinks := inventory.Sites[*benchmarkSiteCount-1].Uplinks
+	m.fixture = newFixture(b, inventory, func(options *gateway.Options) {
+		isLast := int(options.Site) == *benchmarkSiteCount
+		options.Sender = meteringSender{options.Sender, func(remote netip.AddrPort) bool {
+			return isLast || slices.ContainsFunc(lastUplinks, func(uplink config.UplinkSpec) bool { return uplink.Endpoint == remote })
+		}, &m.meteredBytes}
+	})
+	addDelay := func(bool) (time.Duration, bool) { return 10 * time.Millisecond, false }
+	for _, node := range m.Nodes {
+		node.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay, addDelay, addDelay}
+	}
+	m.setKilled(true, 1, 2, 3, 4, 5)
+	m.RunFor(20 * time.Second)
+	return m
+}
+
+func (m *meshBenchmark) announceAll() {
+	branchRouteCount := *benchmarkRouteCount / 2 / busyBranchCount
+	m.announce(dataCenter, newRoutes(0, *benchmarkRouteCount/2))
+	for index := range busyBranchCount {
+		site, firstIndex := firstBusyBranch+mesh.SiteID(index), *benchmarkRouteCount/2+index*branchRouteCount
+		m.nextIndexes[site] = firstIndex
+		m.announce(site, newRoutes(firstIndex, firstIndex+branchRouteCount))
+	}
+}
+
+// withdraw removes one route of site, and returns its index.
+func (m *meshBenchmark) withdraw(site mesh.SiteID) int {
+	index := m.nextIndexes[site]
+	m.nextIndexes[site]++
+	m.announce(site, m.announced[site].Toggle(rib.NewSet([]rib.Route{{Prefix: newPrefix(index)}})))
+	return index
+}
+
+// measureSpread runs the mesh until no running gateway has a route with one of indexes, and returns the time that each took.
+func (m *meshBenchmark) measureSpread(indexes ...int) (delays []time.Duration) {
+	for startTime, nodes := m.Now, m.listRunningNodes(); len(nodes) > 0; {
+		m.RunFor(gatewaytest.StepDuration)
+		nodes = slices.DeleteFunc(nodes, func(node *gatewaytest.Node) bool {
+			if slices.ContainsFunc(indexes, func(index int) bool { return listSites(node, index) != nil }) {
+				return false
+			}
+			delays = append(delays, m.Now.Sub(startTime))
+			return true
+		})
+		if m.Now.Sub(startTime) > time.Minute {
+			m.b.Fatalf("%d gateways still have a withdrawn route after a minute", len(nodes))
+		}
+	}
+	return delays
+}
+
+func (m *meshBenchmark) reportDelays(name string, delays []time.Duration) {
+	slices.Sort(delays)
+	m.b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), name+"-p99-ms")
+	m.b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), name+"-max-ms")
+}
+
+func (m *meshBenchmark) measureWithdrawals(name string, site mesh.SiteID) {
+	var delays []time.Duration
+	for range 3 {
+		m.RunFor(time.Second)
+		delays = append(delays, m.measureSpread(m.withdraw(site))...)
+	}
+	m.reportDelays(name, delays)
+}
+
+// measureRate returns the last site's kbit/s during 5 s, in which change is called every 10 ms.
+func (m *meshBenchmark) measureRate(change func(step int)) float64 {
+	const stepCount = 500
+	for step := range stepCount + 100 { // The first second spends the pacers' bursts.
+		if change(step); step == 100 {
+			m.meteredBytes = 0
+		}
+		m.RunFor(gatewaytest.StepDuration)
+	}
+	return float64(m.meteredBytes) * 8 / 1000 / (stepCount * gatewaytest.StepDuration).Seconds()
+}
+
+// BenchmarkMesh measures whole gateways in virtual time, with all five replicas dead. Run it with -benchtime 1x.
+func BenchmarkMesh(b *testing.B) {
+	m := newMeshBenchmark(b)
+	heapSize := heaptest.MeasureLiveSize()
+	m.announceAll()
+	m.RunFor(5 * time.Second)
+	m.waitForConvergence(0)
+	b.ReportMetric(float64(heaptest.MeasureLiveSize()-heapSize)/1e6/float64(len(m.listRunningNodes())), "MB/gateway")
+
+	lastSpeaker := m.Nodes[len(m.Nodes)-1].Speaker()
+	counters, sentBytes := lastSpeaker.Counters(), m.countSentBytes()
+	idleRate := m.measureRate(func(int) {})
+	b.ReportMetric(float64(m.countSentBytes()-sentBytes), "steady-mesh-bytes")
+	b.ReportMetric(float64(lastSpeaker.Counters().ReceivedBytes-counters.ReceivedBytes), "steady-branch-bytes")
+	m.measureWithdrawals("hub-withdrawal", dataCenter)
+	m.measureWithdrawals("branch-withdrawal", firstBusyBranch)
+	b.ReportMetric(m.measureRate(func(int) { m.withdraw(dataCenter) })-idleRate, "one-site-kbit/s")
+	m.reportDelays("busy-withdrawal", m.measureSpread(m.withdraw(dataCenter)))
+	b.ReportMetric(m.measureRate(func(step int) { m.withdraw(firstBusyBranch + mesh.SiteID(step%busyBranchCount)) })-idleRate, "100-sites-kbit/s")
+
+	m.split(isOdd)
+	var indexes []int
+	for range 10 {
+		indexes = append(indexes[:0], m.withdraw(dataCenter), m.withdraw(firstBusyBranch), m.withdraw(firstBusyBranch+1))
+		m.RunFor(2 * time.Second)
+	}
+	m.heal()
+	m.reportDelays("heal", m.measureSpread(indexes...))
+	m.waitForConvergence(0)
+
+	m.setKilled(true, 6, 7, 8, 9, 10)
+	m.RunFor(8 * time.Second)
+	m.measureWithdrawals("no-relay-withdrawal", firstBusyBranch)
+}

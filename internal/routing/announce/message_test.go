@@ -1,0 +1,88 @@
+package announce
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+)
+
+func newTestSet(prefixes ...string) rib.Set {
+	var routes []rib.Route
+	for _, text := range prefixes {
+		routes = append(routes, rib.Route{Prefix: netip.MustParsePrefix(text)})
+	}
+	return rib.NewSet(routes)
+}
+
+func FuzzParseMessage(f *testing.F) {
+	routes := newTestSet("10.1.0.0/16", "fd00::/48")
+	for _, m := range []message{
+		{messageType: messageHello, serial: 1, epoch: 2, echoedEpoch: 3, digest: 4, hold: holdPermanent, isReply: true},
+		{messageType: messageClose, serial: 1},
+		{messageType: messageAck, serial: 1, cursor: 2, requests: []request{{3, 4}}},
+		{messageType: messageUpdate, serial: 1, cursor: 2, records: []record{
+			{site: 1, sequence: 2}, {site: 2, sequence: 3, form: formFull, routes: routes},
+			{site: 3, sequence: 4, form: formDelta, baseSequence: 1, routes: routes},
+		}},
+	} {
+		if parsed, err := parseMessage(m.encode()); err != nil || !reflect.DeepEqual(parsed, m) {
+			f.Errorf("parsed %+v with error %v, expected %+v", parsed, err, m)
+		}
+		f.Add(m.encode())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := parseMessage(data); err == nil {
+			if parsed, err := parseMessage(m.encode()); err != nil || !reflect.DeepEqual(parsed, m) {
+				t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, m)
+			}
+		}
+	})
+}
+
+func TestOnlyNewerSignedAnnouncementsApply(t *testing.T) {
+	active := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=100.0.0.0/8")
+	first, second := newTestSet("100.1.0.0/16"), newTestSet("100.2.0.0/16")
+	sign := func(signer mesh.SiteID, sequence uint64, routes rib.Set) record {
+		signature := ed25519.Sign(configtest.SiteKey(signer).SigningKey(), encodeStatement(active.MeshID, 6, sequence, routes))
+		return record{site: 6, sequence: sequence, form: formFull, routes: routes, signature: [ed25519.SignatureSize]byte(signature)}
+	}
+	modify := func(signed record, change func(*record)) record {
+		change(&signed)
+		return signed
+	}
+	toDelta := func(baseSequence uint64, delta rib.Set) func(*record) {
+		return func(r *record) { r.form, r.baseSequence, r.routes = formDelta, baseSequence, delta }
+	}
+	oversized := make([]rib.Route, MaxRouteCount+1)
+	for index := range oversized {
+		oversized[index].Prefix = netip.PrefixFrom(netip.AddrFrom4([4]byte{100, byte(index >> 16), byte(index >> 8), byte(index)}), 32)
+	}
+	for name, testCase := range map[string]struct {
+		received       record
+		expectedRoutes rib.Set
+	}{
+		"newer":                  {sign(6, 11, second), second},
+		"delta":                  {modify(sign(6, 11, second), toDelta(10, first.Toggle(second))), second},
+		"older":                  {sign(6, 9, second), first},
+		"equal sequence":         {sign(6, 10, second), first},
+		"key of another site":    {sign(7, 11, second), first},
+		"altered routes":         {modify(sign(6, 11, first), func(r *record) { r.routes = second }), first},
+		"altered sequence":       {modify(sign(6, 9, second), func(r *record) { r.sequence = 11 }), first},
+		"altered delta":          {modify(sign(6, 11, second), toDelta(10, second)), first},
+		"delta of unknown base":  {modify(sign(6, 11, second), toDelta(8, first.Toggle(second))), first},
+		"beyond the route limit": {sign(6, 11, rib.NewSet(oversized)), first},
+	} {
+		s := New(1, Options{Site: 7, Config: active, RIB: rib.New(active), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
+		s.applyRecord(sign(6, 10, first), 1)
+		if s.applyRecord(testCase.received, 1); s.database.getRoutes(6) != testCase.expectedRoutes {
+			t.Errorf("%s: routes %x, expected %x", name, s.database.getRoutes(6), testCase.expectedRoutes)
+		}
+	}
+}

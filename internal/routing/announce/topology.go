@@ -1,0 +1,171 @@
+package announce
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A branch holds one link, to its first reachable home relay, and a relay holds links to the next relays in ID order.
+// Those pairs probe each other anyway, so the links need no keepalive, and a change crosses at most three of them among 25 relays.
+//
+// A gateway that reaches no such upstream site draws another relay. Until one answers, it also holds temporary links to
+// a few sites that it draws. Those form a connected random graph without any relay. One link keeps changing its site, which
+// joins the parts of a mesh whose split has ended. A relay that misses any of its neighbors has that one too, because the
+// relays that it reaches may be a part of their own.
+const (
+	reviewInterval = 200 * time.Millisecond
+	// maxRelayLinkCount equals the number of relays that a relay probes.
+	maxRelayLinkCount = 12
+	// fallbackDelay outlasts the restart of a relay, so that its branches do not add handshakes to the load of the others.
+	fallbackDelay = 2 * time.Second
+	// fallbackTimeout is the time in which a drawn site must answer. It covers a handshake and a hole punch.
+	fallbackTimeout = 2500 * time.Millisecond
+)
+
+// The indexes of topology.fallbacks.
+const (
+	fallbackRelay    = iota
+	fallbackRotating // any site, replaced after each fallbackTimeout
+	fallbackLivePeer // a site with flows to this one, which needs its routes first
+	fallbackAnySite
+	fallbackSecondSite
+	fallbackCount
+)
+
+type topology struct {
+	nextReviewTime mesh.Time
+	upstreamTime   mesh.Time // when an upstream site was last reachable
+	completeTime   mesh.Time // when no neighbor of a relay was last missing
+	fallbacks      [fallbackCount]fallback
+	heldSites      []mesh.SiteID // those with a localHold
+}
+
+type fallback struct {
+	site   mesh.SiteID
+	expiry mesh.Time
+}
+
+// reviewTopology sets the localHold of every link.
+func (s *Speaker) reviewTopology(now mesh.Time) {
+	t := &s.topology
+	if now < t.nextReviewTime {
+		return
+	}
+	t.nextReviewTime = now.Add(reviewInterval)
+	previousSites := t.heldSites
+	t.heldSites = nil
+	if s.isEnabled && s.config.Site(s.options.Site) != nil {
+		s.holdLinks(now)
+	} else {
+		s.linkDeadline = now
+	}
+	for _, site := range previousSites {
+		if l := s.linkBySite[site]; l != nil && !slices.Contains(t.heldSites, site) {
+			l.localHold, l.isReachable = holdNone, false
+			s.scheduleHello(now, l) // It is sent only if the neighbor holds the link.
+		}
+	}
+}
+
+func (s *Speaker) holdLinks(now mesh.Time) {
+	t := &s.topology
+	reachableCount, expectedCount := s.holdUpstreamLinks(now)
+	if reachableCount > 0 || expectedCount == 0 {
+		t.upstreamTime = now
+	}
+	if reachableCount == expectedCount || !s.config.Site(s.options.Site).Relay {
+		t.completeTime = now
+	}
+	if now.Sub(t.upstreamTime) >= fallbackDelay && !s.holdFallbackLink(now, fallbackRelay) {
+		for index := fallbackRelay + 1; index < fallbackCount; index++ {
+			s.holdFallbackLink(now, index)
+		}
+	} else if now.Sub(max(t.completeTime, s.startTime)) >= fallbackDelay {
+		s.holdFallbackLink(now, fallbackRotating)
+	}
+}
+
+// holdUpstreamLinks returns how many upstream sites are reachable, and how many would be without faults.
+func (s *Speaker) holdUpstreamLinks(now mesh.Time) (reachableCount, expectedCount int) {
+	relays := s.config.Relays()
+	ownIndex := slices.Index(relays, s.options.Site)
+	if ownIndex < 0 {
+		for _, relay := range s.config.HomeRelays(s.options.Site) {
+			if s.isReachable(now, relay) && s.holdLink(now, relay, holdPermanent) {
+				return 1, 1
+			}
+		}
+		return 0, 1
+	}
+	expectedCount = min(len(relays)-1, maxRelayLinkCount)
+	for offset := 1; offset <= expectedCount; offset++ {
+		if s.holdLink(now, relays[(ownIndex+offset)%len(relays)], holdPermanent) {
+			reachableCount++
+		}
+	}
+	return reachableCount, expectedCount
+}
+
+// holdFallbackLink reports whether the site of the fallback with index answers.
+func (s *Speaker) holdFallbackLink(now mesh.Time, index int) bool {
+	slot, hold := &s.topology.fallbacks[index], holdTemporary
+	if now >= slot.expiry {
+		*slot = fallback{s.drawFallbackSite(now, index), now.Add(fallbackTimeout)}
+	}
+	if slot.site == s.options.Site || !s.config.Site(slot.site).IsInstalled() || slices.Contains(s.topology.heldSites, slot.site) {
+		slot.expiry = now // The next review draws again.
+		return false
+	}
+	if index == fallbackRelay {
+		hold = holdPermanent
+	}
+	s.options.Network.ProbePeer(now, now.Add(fallbackTimeout), slot.site)
+	isAnswering := s.holdLink(now, slot.site, hold) && s.linkBySite[slot.site].hello.attempt <= 1
+	if isAnswering && index != fallbackRotating {
+		slot.expiry = now.Add(fallbackTimeout)
+	}
+	return isAnswering
+}
+
+// drawFallbackSite returns 0 for fallbackRelay in a mesh without relays.
+func (s *Speaker) drawFallbackSite(now mesh.Time, index int) mesh.SiteID {
+	var candidates []mesh.SiteID
+	switch index {
+	case fallbackRelay:
+		if candidates = s.config.Relays(); len(candidates) == 0 {
+			return 0
+		}
+	case fallbackLivePeer:
+		candidates = s.options.Network.AppendLivePeers(now, nil)
+	}
+	if len(candidates) > 0 {
+		return candidates[s.options.Random.IntN(len(candidates))]
+	}
+	return s.config.GetInstalledSite(s.options.Random.IntN(s.config.InstalledSiteCount()))
+}
+
+// isReachable reports whether site has a live path, and runs a release that knows this protocol.
+func (s *Speaker) isReachable(now mesh.Time, site mesh.SiteID) bool {
+	_, _, isLive := s.options.Network.SelectControlPath(now, site, 0)
+	return isLive && s.options.Network.GetMaxFeatureLevel(site) >= config.LevelRoutes
+}
+
+// holdLink keeps the link to site, which it creates once site is reachable, and reports whether it is.
+// A hello follows each outage, because the neighbor may have restarted or backed off.
+func (s *Speaker) holdLink(now mesh.Time, site mesh.SiteID, hold linkHold) bool {
+	l, isReachable := s.linkBySite[site], s.isReachable(now, site)
+	if l == nil && !isReachable {
+		return false
+	}
+	if l == nil {
+		l = s.addLink(site)
+	}
+	if isReachable && (!l.isReachable || l.localHold != hold) {
+		s.scheduleHello(now, l)
+	}
+	l.localHold, l.isReachable, s.topology.heldSites = hold, isReachable, append(s.topology.heldSites, site)
+	return isReachable
+}
