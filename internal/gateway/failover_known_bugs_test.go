@@ -47,31 +47,6 @@ func TestShortReturnOfServiceSiteIsExpectedToGoUnnoticed(t *testing.T) {
 	knownbug.ExpectFailure(t, 91, violation)
 }
 
-// The requests that the relay has held are answered, with a round trip that has grown as it does behind a queue.
-func TestFailureAtTheEndOfARelaysPauseIsExpectedToRestartTheWait(t *testing.T) {
-	const pauseDuration = 2 * time.Second
-	f := newFixture(t)
-	id := f.openFlow(toTarget, "default")
-	f.RunFor(2 * time.Second)
-	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
-	f.expectFailover(id)
-	f.RunFor(3 * time.Second)
-	path := f.decisions[id].Path
-	relay := f.Nodes[path.Relay-1]
-	relay.IsPaused = true
-	f.RunFor(pauseDuration - 200*time.Millisecond)
-	f.source.Impairments[path.Local] = dropOneWay(true, 0)
-	f.RunFor(200 * time.Millisecond)
-	relay.IsPaused = false
-	f.RunFor(mesh.MaxFailoverTime - pauseDuration)
-	var violation error
-	if f.decisions[id].Path == path {
-		violation = fmt.Errorf("the flow is on %+v 3 s after it stopped delivering", path)
-	}
-	f.expectFailover(id)
-	knownbug.ExpectFailure(t, 573, violation)
-}
-
 // checkFailoverBehindHeldPackets fails a saturated path outbound, on which every third packet of that direction has taken holdDuration.
 func checkFailoverBehindHeldPackets(t *testing.T, holdDuration time.Duration) error {
 	t.Helper()
@@ -94,9 +69,10 @@ func checkFailoverBehindHeldPackets(t *testing.T, holdDuration time.Duration) er
 }
 
 // The target counts those packets as they arrive, as it does behind an overflowing queue.
-func TestPacketsHeldBeforeAFailureAreExpectedToProlongTheWaitForAQueue(t *testing.T) {
-	if err := checkFailoverBehindHeldPackets(t, 0); err != nil {
-		t.Errorf("without held packets: %v", err)
+func TestPacketsHeldBeforeAFailureDoNotDelayTheFailover(t *testing.T) {
+	for _, holdDuration := range []time.Duration{0, 3 * time.Second} {
+		if err := checkFailoverBehindHeldPackets(t, holdDuration); err != nil {
+			t.Errorf("packets held for %v: %v", holdDuration, err)
+		}
 	}
-	knownbug.ExpectFailure(t, 16, checkFailoverBehindHeldPackets(t, 3*time.Second))
 }

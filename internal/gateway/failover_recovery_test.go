@@ -74,25 +74,34 @@ func TestSiteChangeWaitsForFirstTestThroughRelayThatHasReturned(t *testing.T) {
 	}
 }
 
-// The relay releases its queued packets at once, which looks like a queue that is filling.
+// Packets that the relay released at once would look like a queue, which is no failure.
 func TestFailureDuringPauseOfRelayIsLeftInTime(t *testing.T) {
-	for pauseDuration := 500 * time.Millisecond; pauseDuration < 2*time.Second; pauseDuration += 350 * time.Millisecond {
-		f := newFixture(t)
-		id := f.openFlow(toTarget, "default")
-		f.RunFor(2 * time.Second)
-		f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
-		f.expectFailover(id)
-		f.RunFor(3 * time.Second)
-		path := f.decisions[id].Path
-		relay := f.Nodes[path.Relay-1]
-		relay.IsPaused = true
-		f.RunFor(pauseDuration - 350*time.Millisecond)
-		f.target.Impairments[path.Remote] = dropOneWay(true, 0)
-		f.RunFor(350 * time.Millisecond)
-		relay.IsPaused = false
-		f.RunFor(mesh.MaxFailoverTime - pauseDuration)
-		if f.decisions[id].Path == path {
-			t.Errorf("pause of %v: the flow is on %+v 3 s after it stopped delivering", pauseDuration, path)
+	for name, testCase := range map[string]struct {
+		leadTime time.Duration // from the failure to the end of the pause
+		fail     func(f *fixture, path mesh.Path)
+	}{
+		"inbound":  {350 * time.Millisecond, func(f *fixture, path mesh.Path) { f.target.Impairments[path.Remote] = dropOneWay(true, 0) }},
+		"outbound": {200 * time.Millisecond, func(f *fixture, path mesh.Path) { f.source.Impairments[path.Local] = dropOneWay(true, 0) }},
+	} {
+		for _, pauseDuration := range []time.Duration{500, 850, 1200, 1550, 1900, 2000} {
+			pauseDuration *= time.Millisecond
+			f := newFixture(t)
+			id := f.openFlow(toTarget, "default")
+			f.RunFor(2 * time.Second)
+			f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+			f.expectFailover(id)
+			f.RunFor(3 * time.Second)
+			path := f.decisions[id].Path
+			relay := f.Nodes[path.Relay-1]
+			relay.IsPaused = true
+			f.RunFor(pauseDuration - testCase.leadTime)
+			testCase.fail(f, path)
+			f.RunFor(testCase.leadTime)
+			relay.IsPaused = false
+			f.RunFor(mesh.MaxFailoverTime - pauseDuration)
+			if f.decisions[id].Path == path {
+				t.Errorf("%s, pause of %v: the flow is on %+v 3 s after it stopped delivering", name, pauseDuration, path)
+			}
 		}
 	}
 }

@@ -88,7 +88,7 @@ func TestRestoredFlowLeavesPathThatIsDeadOutbound(t *testing.T) {
 func TestFailureStaysConfirmedWhileFlowsWait(t *testing.T) {
 	f := newDwellFixture(t)
 	failUplinks(f.source, mpls, isp, lte)
-	f.RunFor(2 * time.Second)
+	f.RunFor(mesh.MaxFailoverTime)
 	monitor := f.source.Prober().MonitorPath(f.moves[0].Decision.Path)
 	for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += gatewaytest.StepDuration {
 		if monitor.State() != probe.StateFailed {

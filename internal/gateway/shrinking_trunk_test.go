@@ -1,14 +1,14 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // fillQueue raises the inbound delay of the uplink at index of source by factor times the elapsed time, up to depth.
@@ -20,12 +20,22 @@ func (f *fixture) fillQueue(index mesh.UplinkIndex, factor, depth time.Duration)
 }
 
 // A trunk falls to an eighth of its rate, so its queue fills at once. No report of that queue reaches the owner in time.
-func TestTrunkThatShrinksCausesNoFailover(t *testing.T) {
+// P5 permits a move on suspicion, but none within the dwell time, and a transfer must not go to a metered uplink for it.
+func TestTrunkThatShrinksMovesNoDwellingFlowAndNoneToAMeteredUplink(t *testing.T) {
 	for _, depth := range []time.Duration{400 * time.Millisecond, 1400 * time.Millisecond} {
 		for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 170 * time.Millisecond {
-			f, _ := newTwoPathFixture(t, 4, 10*time.Millisecond)
+			f, _ := newDwellingFlowFixture(t, 4)
 			f.RunFor(offset)
-			f.fillQueue(mpls, 7, depth)
+			f.fillQueue(isp, 7, depth)
+			f.RunFor(3 * time.Second)
+			f.expectMoveCount(1)
+
+			f = newFixtureWithInventory(t, configtest.NewInventory(7), policy.Spec{
+				Name: "bulk", Priority: new(4), AllowRelay: new(false), Transports: []policy.Transport{policy.TransportBroadband, policy.TransportCellular},
+			})
+			f.openFlow(toTarget, "bulk")
+			f.RunFor(4*time.Second + offset)
+			f.fillQueue(isp, 7, depth)
 			f.RunFor(3 * time.Second)
 			if len(f.moves) > 0 && f.moves[0].Decision.Reason == mesh.ReasonPathFailed {
 				t.Errorf("depth %v, offset %v: move %+v from a path that loses no packet", depth, offset, f.moves[0])
@@ -48,7 +58,7 @@ func TestQueueThatFillsAtOnceKeepsDwellingFlow(t *testing.T) {
 	}
 }
 
-func TestQueueThatFillsAtOnceIsExpectedToChangePairWithinDwellTime(t *testing.T) {
+func TestQueueThatFillsAtOnceKeepsDwellingPair(t *testing.T) {
 	f := &pairFixture{fixture: newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks[lte].Metered = false }))}
 	for uplink := range lte + 1 {
 		f.source.Impairments[uplink] = addDelay(time.Duration(uplink) * 3 * time.Millisecond)
@@ -65,23 +75,8 @@ func TestQueueThatFillsAtOnceIsExpectedToChangePairWithinDwellTime(t *testing.T)
 	}
 	f.fillQueue(mpls, 50, 2*time.Second)
 	f.RunFor(mesh.MaxFailoverTime)
-	var violation error
 	if f.source.Flows().Find(id).DwellEnd() != dwellEnd {
-		violation = fmt.Errorf("decision %+v is a change within the dwell time, although no path loses a packet", f.decisions[id])
-	}
-	knownbug.ExpectFailure(t, 243, violation)
-}
-
-func TestQueueBeyondTheWaitIsExpectedToCauseFailover(t *testing.T) {
-	for priority, depth := range map[int]time.Duration{1: 400 * time.Millisecond, 4: 2600 * time.Millisecond} {
-		f, _ := newTwoPathFixture(t, priority, 10*time.Millisecond)
-		f.fillQueue(mpls, 1000, depth)
-		f.RunFor(3 * time.Second)
-		var violation error
-		if len(f.moves) > 0 && f.moves[0].Decision.Reason == mesh.ReasonPathFailed {
-			violation = fmt.Errorf("priority %d: move %+v from a path that loses no packet", priority, f.moves[0])
-		}
-		knownbug.ExpectFailure(t, 74, violation)
+		t.Errorf("decision %+v is a change within the dwell time, although no path loses a packet", f.decisions[id])
 	}
 }
 
@@ -104,21 +99,16 @@ func TestQueueAtServiceSiteKeepsDwellingFlow(t *testing.T) {
 	}
 }
 
-// Until its first late packet arrives, the site looks like the dead master of a redundant pair.
-func TestQueueAtServiceSiteIsExpectedToCauseFailover(t *testing.T) {
-	f, _ := newServiceFixture(t)
-	f.applyEdit("update service service-1 failover_delay=100ms")
-	f.RunFor(3 * time.Second)
-	id := f.openSettledFlow(toService, "default")
-	site, startTime := f.decisions[id].Path.Site, f.Now
-	queue := func(isOutbound bool) (time.Duration, bool) {
-		return delayOneWay(true, min(7*f.Now.Sub(startTime), time.Second))(isOutbound)
+// Until its first late packet arrives, the queue looks like a failure. P5 permits the move, which then starts a dwell time.
+func TestQueueMovesAFlowAtMostOnceInADwellTime(t *testing.T) {
+	for priority, depth := range map[int]time.Duration{1: 400 * time.Millisecond, 4: 2600 * time.Millisecond} {
+		f, _ := newTwoPathFixture(t, priority, 10*time.Millisecond)
+		f.fillQueue(mpls, 1000, depth)
+		f.RunFor(3 * time.Second)
+		f.expectMoveCount(1)
+		f.source.Impairments[mpls] = nil
+		f.fillQueue(isp, 1000, min(depth, 2*time.Second))
+		f.RunFor(10 * time.Second)
+		f.expectMoveCount(1)
 	}
-	f.Nodes[site-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{queue, queue, queue}
-	f.RunFor(mesh.MaxFailoverTime)
-	var violation error
-	if decision := f.decisions[id]; decision.Path.Site != site && decision.Reason == mesh.ReasonPathFailed {
-		violation = fmt.Errorf("decision %+v left site %d, which loses no packet", decision, site)
-	}
-	knownbug.ExpectFailure(t, 74, violation)
 }

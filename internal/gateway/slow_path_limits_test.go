@@ -11,21 +11,6 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-func TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover(t *testing.T) {
-	var violation error
-	for offset := time.Duration(0); offset < time.Second && violation == nil; offset += 130 * time.Millisecond {
-		f, id := newDwellingFlowFixture(t, 4)
-		failUplinks(f.source, mpls)
-		f.RunFor(mesh.MinDwellTime + offset)
-		failLink := f.slowDownUplink(slowLink{inboundDelay: 2900 * time.Millisecond, dropsInbound: true})
-		failUplinks(f.source)
-		failLink()
-		f.RunFor(mesh.MaxFailoverTime)
-		violation = checkUplink(f.decisions[id].Path.Local, mpls)
-	}
-	knownbug.ExpectFailure(t, 16, violation)
-}
-
 // isFailoverThroughRelayInTime ends an outage of target, whose uplinks then have impairment and are reachable only through a relay.
 func isFailoverThroughRelayInTime(t *testing.T, outageDuration time.Duration, impairment func(elapsedTime time.Duration) (time.Duration, bool)) bool {
 	t.Helper()
@@ -63,7 +48,7 @@ func TestFailoverWhoseFirstRequestsAreLostIsInTime(t *testing.T) {
 func TestFailoverWhoseRequestsAreAllLostIsExpectedToBeLate(t *testing.T) {
 	const period, lossDuration = 500 * time.Millisecond, 240 * time.Millisecond
 	var violation error
-	for phase := time.Duration(0); phase < period && violation == nil; phase += 50 * time.Millisecond {
+	for phase := time.Duration(0); phase < period && violation == nil; phase += 10 * time.Millisecond {
 		if !isFailoverThroughRelayInTime(t, 4*time.Second, func(elapsedTime time.Duration) (time.Duration, bool) {
 			return period - gatewaytest.StepDuration, (elapsedTime+phase)%period < lossDuration // A reply meets the phase of its request.
 		}) {
@@ -84,9 +69,10 @@ func TestFailoverToPathOfNearlyMaximalRoundTripIsInTime(t *testing.T) {
 	}
 }
 
-func TestSlowPathToBusyGatewayIsExpectedToMissFailover(t *testing.T) {
+func TestSlowPathToBusyGatewayIsLeftInTime(t *testing.T) {
 	f, id := newDwellingFlowFixture(t, 4)
-	failLink := f.slowDownUplink(slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true})
+	link := slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true}
+	failLink := f.slowDownUplink(link)
 	delay := addDelay(gatewaytest.StepDuration / 2) // No datagram is then read as it arrives.
 	f.target.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
 	runWithBacklog := func(duration time.Duration) {
@@ -101,6 +87,6 @@ func TestSlowPathToBusyGatewayIsExpectedToMissFailover(t *testing.T) {
 	runWithBacklog(3 * time.Second)
 	f.expectMoveCount(1)
 	failLink()
-	runWithBacklog(mesh.MaxFailoverTime)
-	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
+	runWithBacklog(link.getFailoverLimit())
+	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
 }

@@ -34,6 +34,18 @@ func (f *fixture) slowDownUplink(link slowLink) (failLink func()) {
 	return func() { hasFailed = true }
 }
 
+// getFailoverLimit returns the promised time of a failover from a path whose round trip is that of link, which must exceed 1.1 s.
+func (link slowLink) getFailoverLimit() time.Duration {
+	return mesh.MaxFailoverTime + link.inboundDelay + link.outboundDelay
+}
+
+// expectFailoverFromSlowLink is expectFailover for a flow whose path has the delays of link.
+func (f *fixture) expectFailoverFromSlowLink(id flow.ID, link slowLink) {
+	f.tb.Helper()
+	failedPath := f.decisions[id].Path
+	f.waitUntil(link.getFailoverLimit(), "a failover", func() bool { return f.decisions[id].Path != failedPath })
+}
+
 func newDwellingFlowFixture(t *testing.T, priority int) (*fixture, flow.ID) {
 	t.Helper()
 	f, id := newTwoPathFixture(t, priority, 10*time.Millisecond)
@@ -50,14 +62,32 @@ func TestDwellingFlowLeavesFailedSlowPathInTime(t *testing.T) {
 		{inboundDelay: 750 * time.Millisecond, outboundDelay: 750 * time.Millisecond, dropsOutbound: true},
 		{inboundDelay: maxDelay, outboundDelay: maxDelay, dropsOutbound: true},
 		{inboundDelay: 3500 * time.Millisecond, dropsInbound: true, dropsOutbound: true},
+		{inboundDelay: 2 * time.Second, dropsInbound: true},
+		{inboundDelay: 3500 * time.Millisecond, dropsInbound: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", link), func(t *testing.T) {
 			t.Parallel()
 			f, id := newDwellingFlowFixture(t, 4)
 			f.slowDownUplink(link)()
 			f.expectMoveCount(1)
-			f.expectFailover(id)
+			f.expectFailoverFromSlowLink(id, link)
 		})
+	}
+}
+
+// The limit of a failover grows only beyond a round trip of 1.1 s, so the paths just below that leave the least time.
+func TestDwellingFlowLeavesModeratelySlowPathInThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{450 * time.Millisecond, 540 * time.Millisecond} {
+		for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 130 * time.Millisecond {
+			for _, isOutbound := range []bool{false, true} {
+				f, id := newDwellingFlowFixture(t, 4)
+				failLink := f.slowDownUplink(slowLink{inboundDelay: delay, outboundDelay: delay, dropsInbound: !isOutbound, dropsOutbound: isOutbound})
+				f.RunFor(offset)
+				failLink()
+				f.expectFailover(id)
+			}
+		}
 	}
 }
 
@@ -66,23 +96,27 @@ func TestFlowOutsideDwellTimeLeavesFailedSlowPathInTime(t *testing.T) {
 	f, id := newDwellingFlowFixture(t, 4)
 	failUplinks(f.source, mpls)
 	f.RunFor(mesh.MinDwellTime)
-	failLink := f.slowDownUplink(slowLink{inboundDelay: 2 * time.Second, dropsOutbound: true})
+	link := slowLink{inboundDelay: 2 * time.Second, dropsOutbound: true}
+	failLink := f.slowDownUplink(link)
 	failUplinks(f.source)
 	failLink()
-	f.expectFailover(id)
+	f.expectFailoverFromSlowLink(id, link)
 	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
 }
 
 func TestFlowOutsideDwellTimeLeavesPathWithLongerDelayInTime(t *testing.T) {
 	t.Parallel()
-	for offset := time.Duration(0); offset < 300*time.Millisecond; offset += 130 * time.Millisecond {
-		f, id := newDwellingFlowFixture(t, 4)
-		failUplinks(f.source, mpls)
-		f.RunFor(mesh.MinDwellTime + offset)
-		failLink := f.slowDownUplink(slowLink{inboundDelay: 2400 * time.Millisecond, dropsInbound: true})
-		failUplinks(f.source)
-		failLink()
-		f.expectFailover(id)
+	for _, delay := range []time.Duration{2400 * time.Millisecond, 2900 * time.Millisecond} {
+		for offset := time.Duration(0); offset < 300*time.Millisecond; offset += 130 * time.Millisecond {
+			f, id := newDwellingFlowFixture(t, 4)
+			failUplinks(f.source, mpls)
+			f.RunFor(mesh.MinDwellTime + offset)
+			link := slowLink{inboundDelay: delay, dropsInbound: true}
+			failLink := f.slowDownUplink(link)
+			failUplinks(f.source)
+			failLink()
+			f.expectFailoverFromSlowLink(id, link)
+		}
 	}
 }
 
@@ -171,8 +205,9 @@ func TestFlowLeavesSlowPathWithoutDailyBudgetInTime(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	id := f.openSettledFlow(toTarget, "wired")
 	f.startDwellTime(id)
-	f.slowDownUplink(slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true})()
-	f.expectFailover(id)
+	link := slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true}
+	f.slowDownUplink(link)()
+	f.expectFailoverFromSlowLink(id, link)
 }
 
 // The copies on such a path can resume at any time, and only its state ends them.
@@ -188,7 +223,8 @@ func TestFailedSlowSecondPathIsDownInTime(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.openSettledFlow(toTarget, "wired")
 	id := f.openPairedFlow("copied", callRate)
-	failLink := f.slowDownUplink(slowLink{outboundDelay: 2 * time.Second, dropsOutbound: true})
+	link := slowLink{outboundDelay: 2 * time.Second, dropsOutbound: true}
+	failLink := f.slowDownUplink(link)
 	second := f.decisions[id].Second
 	if !second.Exists() || second.Path.Local != isp {
 		t.Fatalf("second path %+v, expected one on isp", second)
@@ -196,7 +232,7 @@ func TestFailedSlowSecondPathIsDownInTime(t *testing.T) {
 	monitor := f.source.Prober().MonitorPath(second.Path)
 	f.waitUntil(5*time.Second, "a second path that is alive", func() bool { return monitor.State() == probe.StateAlive })
 	failLink()
-	f.waitUntil(mesh.MaxFailoverTime, "a second path that is down", func() bool { return monitor.State() >= probe.StateDown })
+	f.waitUntil(link.getFailoverLimit(), "a second path that is down", func() bool { return monitor.State() >= probe.StateDown })
 }
 
 func TestRestartOfPeerKeepsDwellingFlowOnSlowPath(t *testing.T) {

@@ -38,23 +38,6 @@ func (f *fixture) growInboundDelay(factor time.Duration) {
 	}
 }
 
-func TestFailureBehindLongDelayIsExpectedToMissFailover(t *testing.T) {
-	observe := func(hasFailed bool) observation {
-		return observeDeadline(t, func(f *fixture) {
-			f.growInboundDelay(1)
-			f.RunFor(8 * time.Second)
-			if hasFailed {
-				f.source.Impairments[isp] = dropOneWay(false, 0)
-			}
-		})
-	}
-	failed, working := observe(true), observe(false)
-	if failed != working || working.uplink != isp {
-		t.Errorf("observation %+v with the failure and %+v without, expected equal ones on isp", failed, working)
-	}
-	knownbug.ExpectFailure(t, 16, checkUplink(failed.uplink, mpls))
-}
-
 func TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime(t *testing.T) {
 	failed := observeDeadline(t, func(f *fixture) { f.source.Impairments[isp] = dropOneWay(false, 0) })
 	queued := observeDeadline(t, func(f *fixture) { f.growInboundDelay(1000) })
@@ -91,27 +74,8 @@ func checkUplink(actual, expected mesh.UplinkIndex) error {
 	return nil
 }
 
-// With 2 s in flight, the last second of the failover's time shows a silence that a step in delay below 1.1 s explains too.
-func TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover(t *testing.T) {
-	observe := func(hasFailed bool) observation {
-		return observeDeadline(t, func(f *fixture) {
-			failLink := f.slowDownUplink(slowLink{inboundDelay: 2 * time.Second, dropsInbound: true})
-			if hasFailed {
-				failLink()
-			} else {
-				f.target.Impairments[isp] = delayOneWay(true, 1050*time.Millisecond)
-			}
-		})
-	}
-	failed, delayed := observe(true), observe(false)
-	if failed != delayed || delayed.uplink != isp {
-		t.Errorf("observation %+v with the failure and %+v with a step in delay, expected equal ones on isp", failed, delayed)
-	}
-	knownbug.ExpectFailure(t, 16, checkUplink(failed.uplink, mpls))
-}
-
 // The round trip grows, the outbound direction stops, and 2 s later the inbound one does.
-func TestDirectionsThatFailOneAfterTheOtherAreExpectedToMissFailover(t *testing.T) {
+func TestDirectionsThatFailOneAfterTheOtherAreLeftInTime(t *testing.T) {
 	observe := func(hasFailed bool) observation {
 		return observeDeadline(t, func(f *fixture) {
 			const baseDelay, inboundStopDelay = 340 * time.Millisecond, 2 * time.Second
@@ -128,8 +92,8 @@ func TestDirectionsThatFailOneAfterTheOtherAreExpectedToMissFailover(t *testing.
 		})
 	}
 	failed, queued := observe(true), observe(false)
-	if failed != queued {
-		t.Errorf("observation %+v with two failures and %+v with two queues, expected equal ones", failed, queued)
+	if failed != queued || failed.uplink != mpls {
+		t.Errorf("observation %+v with two failures and %+v with two queues, expected equal ones on mpls", failed, queued)
 	}
-	knownbug.ExpectFailure(t, 572, checkUplink(failed.uplink, mpls))
+	knownbug.ExpectFailure(t, 243, checkUplink(queued.uplink, isp)) // The two gaps add up to the deadline.
 }

@@ -29,6 +29,8 @@ const (
 	MaxMeasurementAge = 10 * time.Second
 	// MaxFailoverTime is the maximum time for which a flow stays on a failed path while another path to its site delivers.
 	MaxFailoverTime = 3 * time.Second
+	// FailureTimeout is the silence after which a path in use has failed. The rest of MaxFailoverTime is for a late wake-up and the move.
+	FailureTimeout = MaxFailoverTime - 200*time.Millisecond
 	// MinDwellTime is the minimum interval between a flow's path changes, except on path failure (P5).
 	MinDwellTime = 30 * time.Second
 )

@@ -39,7 +39,7 @@ const (
 	RejectUnauthenticated
 	RejectReplayed
 	RejectRateLimited
-	RejectExpired // waited too long in the socket of an overloaded hub
+	RejectExpired // waited too long in the socket of an overloaded hub or a paused relay
 	RejectCauseCount
 )
 

@@ -114,6 +114,9 @@ func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []b
 		t.forwardSignal(now, leg.Site, leg.Remote, wire.SignalDelivery{Source: from.source, Packet: relayed.Packet})
 	case messageType == wire.MessageRelayRequest && now.Sub(from.time) > mesh.MaxMeasurementAge:
 		t.counters.Rejected[RejectExpired]++ // A probe's timestamps wrap, so its receiver could take it as fresh.
+	case messageType == wire.MessageRelayRequest && needsSession && from.time < t.capacity.resumeTime:
+		// Probes that a pause has held would complete their round trips, and hide from the path's ends that it delivered nothing.
+		t.counters.Rejected[RejectExpired]++
 	case messageType == wire.MessageRelayRequest && t.isValidPath(leg):
 		t.counters.RelayedPackets++
 		t.forwardPacket(now, from.path, leg, header, relayed.Packet)

@@ -13,9 +13,6 @@ const (
 	MessageEchoReport
 )
 
-// EchoQueryVersion is the first wire version with these messages.
-const EchoQueryVersion = 3
-
 // EchoMessage is a MessageEchoQuery or a MessageEchoReport. Its layout, with sizes in bytes:
 //
 //	type 1, query time 3, path as in a flow record

@@ -19,9 +19,10 @@ const (
 
 // Priorities run from 0 (highest) to LowestPriority.
 const (
-	LowestCriticalPriority = 1
-	DefaultPriority        = 4
-	LowestPriority         = 7
+	LowestCriticalPriority    = 1
+	LowestInteractivePriority = 3
+	DefaultPriority           = 4
+	LowestPriority            = 7
 )
 
 // Policy is a compiled Spec with its defaults filled in. It is immutable and safe for concurrent use.

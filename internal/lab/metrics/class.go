@@ -6,9 +6,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
-// lowestInteractivePriority ends the interactive class, which follows the critical one.
-const lowestInteractivePriority = 3
-
 // ByPriority holds a figure for the flows with priority 0 or 1, for those with priority 2 or 3, and for all flows.
 type ByPriority[Figure any] struct {
 	Critical    Figure `json:"critical"`
@@ -43,7 +40,7 @@ func groupByClass[Item any](items []Item, getFlow func(Item) *evaluatedFlow) ByP
 		switch flow := getFlow(item); {
 		case flow.isCritical():
 			groups.Critical = append(groups.Critical, item)
-		case flow.priority <= lowestInteractivePriority:
+		case flow.priority <= policy.LowestInteractivePriority:
 			groups.Interactive = append(groups.Interactive, item)
 		}
 	}

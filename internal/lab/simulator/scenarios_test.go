@@ -144,7 +144,7 @@ func BenchmarkVeltora(b *testing.B) {
 // A change of timing can make one of these seeds pass without fixing its cause.
 func TestUntracedSeedsAreExpectedToViolateAPromise(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for _, seed := range []uint64{900337, 900530, 900536, 900568, 900572, 900827} {
+	for _, seed := range []uint64{900337, 900530, 900536} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})

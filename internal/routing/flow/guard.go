@@ -15,7 +15,6 @@ type Evidence struct {
 	EarlierRoundTripTime mesh.Time
 	IsMissing            bool // a packet of the path is missing
 	HasFailed            bool // in P5's sense, by a verdict that is still valid
-	MayBeQueued          bool // a queue that filled between two packets would explain that verdict too
 	HasAnswered          bool // an answer to a probe, however late, has arrived within mesh.MaxMeasurementAge
 }
 
@@ -81,9 +80,8 @@ func (t *Table) describeTransition(now mesh.Time, current pathPair, decision *De
 	if decision.Reason == mesh.ReasonPathFailed || decision.Reason == mesh.ReasonDefaultPath {
 		for path := range current.listPathsNotIn(pathPair{}) {
 			evidence := t.selector.GetEvidence(now, path)
-			mayWait := evidence.MayBeQueued && !current.second.Exists() // A pair must act before it drops the path.
 			// The verdict on a very slow path precedes the answers to its requests. Only a failover's deadline justifies that.
-			mayWait = mayWait || evidence.HasAnswered && decision.Reason == mesh.ReasonDefaultPath
+			mayWait := evidence.HasAnswered && decision.Reason == mesh.ReasonDefaultPath
 			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || evidence.HasFailed && !mayWait
 		}
 	}

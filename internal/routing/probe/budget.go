@@ -100,7 +100,7 @@ func (p *Shard) mayContinueTest(now mesh.Time, monitor *Monitor) bool {
 		return true
 	case monitor.isInUse():
 		// The tests of paths that deliver must not starve the verdict on one that does not.
-		return p.budget.hasTokens() || monitor.isOnlySilentPath() && monitor.getVerdictDeadline(now).Sub(now) < maxDownTimeout
+		return p.budget.hasTokens() || monitor.isOnlySilentPath() && monitor.FailureDeadline().Sub(now) < maxDownTimeout
 	}
 	return p.budget.hasIdleTestTokens()
 }
@@ -120,7 +120,7 @@ func (m *Monitor) getTestClass(now mesh.Time) mesh.MessageClass {
 
 // isVerdictStarved reports whether earlier tests have spent the budget that the running one needs to meet its deadline.
 func (m *Monitor) isVerdictStarved(now mesh.Time) bool {
-	return m.getVerdictDeadline(now).Sub(now) < failureSilence && !m.shard.options.Sender.HasBudget(now, m.Path, mesh.ClassTest)
+	return m.FailureDeadline().Sub(now) < failureSilence && !m.shard.options.Sender.HasBudget(now, m.Path, mesh.ClassTest)
 }
 
 // isOnlySilentPath reports whether the peer keeps answering on other paths, or the local uplink is down. No backlog explains that.

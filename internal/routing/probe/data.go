@@ -86,11 +86,6 @@ func (d *dataState) isStreaming(now mesh.Time) bool {
 	return d.showsSilence(now, probeIntervals[RateFast])
 }
 
-// wasDense reports whether data arrived until silenceTime, and so often that some of it would have shown a filling buffer. d may be nil.
-func (d *dataState) wasDense(silenceTime mesh.Time) bool {
-	return d != nil && d.showsMisses && d.silentSince >= silenceTime && d.getSilenceLimit() < probeIntervals[RateFast]
-}
-
 // RecordSaturation notes that the data of either direction of path has built a queue.
 func (p *Shard) RecordSaturation(now mesh.Time, path mesh.Path) {
 	for _, monitor := range p.FindPeer(path.Site).Monitors() {

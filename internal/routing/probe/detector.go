@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -24,42 +23,26 @@ const (
 func (s State) String() string { return [...]string{"unknown", "alive", "down", "failed"}[s] }
 
 const (
-	// failureRequestCount unanswered requests are necessary for StateFailed. A path that
-	// delivers half of its round trips loses that many in a row once in a million tests.
-	failureRequestCount = 20
-	// confirmationRequestCount renew that verdict. No scheduled probe has been answered since either.
-	confirmationRequestCount = lossyDownRequestCount
-	// failureSilence is the time without a possible round trip that no timeout can tell from loss (P5).
-	failureSilence = 1100 * time.Millisecond
-	// maxFailureAge is how long StateFailed justifies a move. The move must take effect within 3 s of the loss (P5).
-	maxFailureAge = 1500 * time.Millisecond
 	// maxDownTimeout bounds the wait for StateDown. A round trip of many seconds, which may be outdated, would exceed a failover's 3 s.
 	maxDownTimeout = 2 * time.Second
-	// The requests after those for StateDown leave in bursts of burstSize, burstInterval apart, so that they span a short outage.
-	burstSize     = 4
-	burstInterval = 70 * time.Millisecond
-	// maxBurstsDuration is the time that all bursts of a test take.
-	maxBurstsDuration = failureRequestCount / burstSize * burstInterval
-	// minBurstInterval applies to a test that is short of time. Its bursts still span the 100 ms of loss that P5 calls a failure.
-	minBurstInterval = 25 * time.Millisecond
 	// downLeadTime is by how much StateDown precedes limits.deadline, so that an offer can be stored in between.
 	downLeadTime = 300 * time.Millisecond
 )
 
 // detector is the state machine that decides whether a path, or an uplink with all its paths, delivers.
 //
-//	any state ─ a miss or a demand ───────────────────────────▶ a test runs
-//	Unknown, Alive ─ downCount requests time out ─────────────▶ Down
-//	Down ─ failureRequestCount time out, over failureSilence ─▶ Failed
-//	any state ─ a round trip that began during the test ──────▶ Alive
+//	any state ─ a miss or a demand ────────────────────────────────▶ a test runs
+//	Unknown, Alive ─ downCount requests time out ──────────────────▶ Down
+//	Down ─ failureRequestCount time out, and the deadline passes ──▶ Failed
+//	any state ─ a round trip that began during the test ───────────▶ Alive
 //
 // It sends nothing and reads no clock: the caller sends a request whenever one is due. The zero value is in StateUnknown.
 type detector struct {
 	state             State
 	lastRoundTripTime mesh.Time // the start of the last completed round trip
 	suspicionTime     mesh.Time // only a round trip that begins after it ends a test or an outage
-	failureTime       mesh.Time // when the state last became StateFailed
 	test              test
+	verdict           verdict
 }
 
 // test is a sequence of requests that the first answer ends. The zero value is inactive.
@@ -77,10 +60,6 @@ type cause struct {
 	isMiss bool
 	// silenceTime is when the first missing inbound packet was due. It is 0 if packets are arriving.
 	silenceTime mesh.Time
-	// announcedTime is when the remote site had promised to send a probe, or 0. Silence before it may be no loss.
-	announcedTime mesh.Time
-	// outageTime is the start of an earlier test that no round trip has followed, or 0.
-	outageTime mesh.Time
 }
 
 // limits holds what a detector needs to know about its path.
@@ -89,13 +68,8 @@ type limits struct {
 	spikeTolerance time.Duration // the rise in one-way delay that must not cause StateDown
 	downCount      int
 	isEager        bool // the requests for StateDown leave at once, and not only when the first has timed out
-	mayFail        bool // otherwise the test ends at StateDown
-	// minFailureAge is the least age of a test at StateFailed, for a path whose round-trip time may be far above timeout.
-	minFailureAge time.Duration
-	// minFailureTime is the earliest time of StateFailed.
-	minFailureTime mesh.Time
-	// deadline is when flows need StateFailed, or 0. It ends every wait for a delayed answer, and the
-	// requests leave early enough to time out by then. It reduces neither their number nor their timeout.
+	// deadline is when flows need StateFailed. If it is 0, the test ends at StateDown. It ends every wait for a delayed
+	// answer, and the requests leave early enough to time out by then. It reduces neither their number nor their timeout.
 	deadline mesh.Time
 }
 
@@ -114,12 +88,15 @@ func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 	if d.isTesting() {
 		d.test.isMiss, d.test.isDemanded = d.test.isMiss || testCause.isMiss, d.test.isDemanded || !testCause.isMiss
 		if d.test.silenceTime == 0 && testCause.silenceTime != 0 {
-			d.test.silenceTime, d.test.announcedTime = testCause.silenceTime, testCause.announcedTime
+			d.test.silenceTime = testCause.silenceTime
 		}
 		return
 	}
 	if d.state < StateDown {
 		d.suspicionTime = suspicionTime
+	}
+	if d.verdict.expiryTime != 0 { // Only new requests renew a verdict.
+		d.verdict.requestTimes = d.verdict.requestTimes[:0]
 	}
 	d.test = test{cause: testCause, startTime: now, isDemanded: !testCause.isMiss}
 }
@@ -127,30 +104,18 @@ func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 // getRequestTime returns when the next request is due, or mesh.Never.
 func (d *detector) getRequestTime(l limits) mesh.Time {
 	t := &d.test
-	// Waiting for an answer saves requests, but not in a lasting outage, nor if a slow path in use leaves no time for it.
-	isSlow := l.mayFail && t.isMiss && l.timeout > 2*initialTimeout
-	mayWait := t.outageTime == 0 && !isSlow
+	isWaiting := t.requestCount == l.downCount || t.requestCount == 1 && !l.isEager
 	switch {
-	case !d.isTesting(), t.requestCount >= l.downCount && !l.mayFail:
+	case !d.isTesting(), t.requestCount >= l.downCount && l.deadline == 0:
 		return mesh.Never
 	case t.requestCount == 0:
 		return t.startTime
-	case mayWait && (t.requestCount == l.downCount || t.requestCount == 1 && !l.isEager):
-		return l.capAtDeadline(t.lastRequestTime.Add(min(l.timeout, initialTimeout)), l.timeout+maxBurstsDuration)
+	case isWaiting: // An answer would make the other requests unnecessary.
+		return l.capAtDeadline(t.lastRequestTime.Add(min(l.timeout, initialTimeout)), l.timeout+requestLeadTime)
 	case t.requestCount < l.downCount:
 		return t.lastRequestTime
 	}
-	// The last request leaves one timeout before the failure, because an answer to an earlier one makes the rest unnecessary.
-	lastTime := t.computeFailureTime(l).Add(-l.timeout)
-	if t.requestCount >= t.getFailureCount() {
-		return mesh.Never
-	}
-	if t.requestCount%burstSize != 0 {
-		return t.lastRequestTime
-	}
-	remainingDuration := time.Duration((t.getFailureCount()-t.requestCount-1)/burstSize) * burstInterval
-	requestTime := max(t.lastRequestTime.Add(burstInterval), lastTime.Add(-remainingDuration))
-	return max(t.lastRequestTime.Add(minBurstInterval), l.capAtDeadline(requestTime, l.timeout+remainingDuration))
+	return d.verdict.getRequestTime(l)
 }
 
 func (d *detector) recordRequest(now mesh.Time, l limits) {
@@ -162,6 +127,9 @@ func (d *detector) recordRequest(now mesh.Time, l limits) {
 	t.lastRequestTime = now
 	if t.requestCount <= l.downCount {
 		t.downRequestTime = now
+	}
+	if l.deadline != 0 {
+		d.verdict.requestTimes = append(d.verdict.requestTimes, now)
 	}
 }
 
@@ -177,18 +145,14 @@ func (d *detector) advance(now mesh.Time, l limits) mesh.Time {
 		return downTime
 	}
 	d.state = max(d.state, StateDown)
-	if !l.mayFail {
+	if l.deadline == 0 {
 		d.test = test{}
 		return mesh.Never
 	}
-	if t.requestCount < t.getFailureCount() {
-		return mesh.Never
-	}
-	failureTime := max(t.computeEndTime(l), l.capAtDeadline(l.minFailureTime, 0))
-	if now < failureTime {
+	if failureTime := d.verdict.getFailureTime(l); now < failureTime {
 		return failureTime
 	}
-	d.state, d.failureTime, d.test = StateFailed, now, test{}
+	d.markFailed(now.Add(verdictLifetime))
 	return mesh.Never
 }
 
@@ -203,29 +167,15 @@ func (t *test) computeDownTime(l limits) mesh.Time {
 	return max(downTime, t.startTime.Add(l.timeout+3*l.spikeTolerance/2)) // Both directions may have a spike.
 }
 
-// computeEndTime returns when a test that has sent all its requests has shown a failure.
-func (t *test) computeEndTime(l limits) mesh.Time {
-	return max(t.lastRequestTime.Add(l.timeout), t.computeFailureTime(l))
-}
-
-// computeFailureTime returns when the missing packets show a silence of failureSilence.
-func (t *test) computeFailureTime(l limits) mesh.Time {
-	startTime := cmp.Or(t.outageTime, t.startTime)
-	failureTime := startTime.Add(l.timeout + failureSilence)
-	if t.silenceTime != 0 && t.announcedTime != 0 {
-		failureTime = min(failureTime, max(t.silenceTime, t.announcedTime).Add(failureSilence))
-	}
-	return l.capAtDeadline(max(failureTime, startTime.Add(l.minFailureAge)), 0)
-}
-
 // recordArrival notes an inbound packet. It shows nothing about the outbound direction.
 func (d *detector) recordArrival() { d.test.silenceTime = 0 }
 
 // recordRoundTrip notes a completed round trip that began between startTime and latestStartTime.
 func (d *detector) recordRoundTrip(startTime, latestStartTime mesh.Time) {
 	if latestStartTime > d.suspicionTime || d.lastRoundTripTime == 0 {
-		d.state, d.test = StateAlive, test{}
+		d.state, d.test, d.verdict.expiryTime = StateAlive, test{}, 0
 	}
+	d.verdict.forgetRequestsBefore(latestStartTime)
 	d.lastRoundTripTime = max(d.lastRoundTripTime, startTime)
 }
 
@@ -236,9 +186,14 @@ func (d *detector) markDown(now mesh.Time) {
 	}
 }
 
+// markFailed sets StateFailed, which justifies a move until expiryTime.
+func (d *detector) markFailed(expiryTime mesh.Time) {
+	d.state, d.test, d.verdict = StateFailed, test{}, verdict{expiryTime: expiryTime}
+}
+
 // discardEvidence ends the test and revokes StateFailed, because the unanswered requests no longer show loss.
 func (d *detector) discardEvidence() {
-	d.state, d.test = min(d.state, StateDown), test{}
+	d.state, d.test, d.verdict = min(d.state, StateDown), test{}, verdict{}
 }
 
 // postpone delays every timeout of the test by duration.
@@ -249,12 +204,7 @@ func (d *detector) postpone(duration time.Duration) {
 			*eventTime = eventTime.Add(duration)
 		}
 	}
-}
-
-// getFailureCount returns the number of unanswered requests that StateFailed needs.
-func (t *test) getFailureCount() int {
-	if t.outageTime != 0 {
-		return confirmationRequestCount
+	for index, requestTime := range d.verdict.requestTimes {
+		d.verdict.requestTimes[index] = requestTime.Add(duration)
 	}
-	return failureRequestCount
 }

@@ -16,7 +16,9 @@ const (
 
 const startTime = mesh.Time(time.Hour)
 
-var pathLimits = limits{timeout: 60 * time.Millisecond, spikeTolerance: spikeTolerance, downCount: downRequestCount, mayFail: true}
+var pathLimits = limits{
+	timeout: 60 * time.Millisecond, spikeTolerance: spikeTolerance, downCount: downRequestCount, deadline: startTime.Add(mesh.FailureTimeout),
+}
 
 // detectorRun drives a detector whose requests are never answered, and records its requests and transitions.
 type detectorRun struct {
@@ -34,7 +36,7 @@ func newDetectorRun(state State, l limits) *detectorRun {
 		r.recordRoundTrip(r.now, r.now)
 	}
 	if state >= StateDown {
-		r.limits.mayFail = state == StateFailed
+		r.limits.deadline = map[State]mesh.Time{StateFailed: r.now}[state]
 		r.startTest(r.now, r.now, cause{})
 	}
 	r.runUntil(startTime)
@@ -107,8 +109,8 @@ func TestDetectorTransitions(t *testing.T) {
 			apply:          func(r *detectorRun) { r.startMissTest(); r.runFor(time.Minute) },
 			expectedStates: statesByInitial{StateFailed, StateFailed, StateFailed, StateFailed},
 		},
-		"all requests time out without mayFail": {
-			apply:          func(r *detectorRun) { r.limits.mayFail = false; r.startMissTest(); r.runFor(time.Minute) },
+		"all requests time out without a deadline": {
+			apply:          func(r *detectorRun) { r.limits.deadline = 0; r.startMissTest(); r.runFor(time.Minute) },
 			expectedStates: statesByInitial{StateDown, StateDown, StateDown, StateFailed},
 		},
 		"risk group down": {
@@ -135,55 +137,62 @@ func TestDetectorTransitions(t *testing.T) {
 	}
 }
 
-func TestFailureNeedsTwentyTimeoutsAndTheSilenceOfP5(t *testing.T) {
-	silenceTime := startTime.Add(-80 * time.Millisecond)
+func TestFailureNeedsTwentyTimeoutsAndTheDeadline(t *testing.T) {
 	for name, testCause := range map[string]cause{
-		"demand":              {},
-		"outbound miss":       {isMiss: true},
-		"unannounced silence": {isMiss: true, silenceTime: silenceTime},
-		"announced silence":   {isMiss: true, silenceTime: silenceTime, announcedTime: silenceTime},
-		"silence of data":     {isMiss: true, silenceTime: silenceTime, announcedTime: startTime.Add(400 * time.Millisecond)},
+		"demand": {}, "outbound miss": {isMiss: true}, "silence": {isMiss: true, silenceTime: startTime.Add(-80 * time.Millisecond)},
 	} {
 		for _, timeout := range []time.Duration{21 * time.Millisecond, 100 * time.Millisecond, 950 * time.Millisecond} {
 			for _, variant := range []limits{{downCount: downRequestCount, isEager: true}, {downCount: lossyDownRequestCount}} {
-				variant.timeout, variant.spikeTolerance, variant.mayFail = timeout, spikeTolerance, true
+				variant.timeout, variant.spikeTolerance, variant.deadline = timeout, spikeTolerance, pathLimits.deadline
 				r := newDetectorRun(StateAlive, variant)
 				r.startTest(r.now, r.now, testCause)
 				r.runFor(time.Minute)
 
-				// Without an announced probe, the silence begins only when the first answer is overdue.
-				silenceStartTime := startTime.Add(timeout)
-				if testCause.announcedTime != 0 {
-					silenceStartTime = min(silenceStartTime, testCause.announcedTime)
-				}
 				description, failureTime := fmt.Sprintf("%s with %+v", name, variant), r.transitionTimes[StateFailed]
-				if len(r.requestTimes) < promisedRequestCount || failureTime.Sub(r.requestTimes[promisedRequestCount-1]) < timeout {
+				if len(r.requestTimes) != promisedRequestCount || failureTime.Sub(r.requestTimes[promisedRequestCount-1]) < timeout {
 					t.Errorf("%s: failed before %d of %d requests timed out", description, promisedRequestCount, len(r.requestTimes))
 				}
-				if silence := failureTime.Sub(silenceStartTime); silence < promisedSilence {
-					t.Errorf("%s: failed after a silence of %v, expected at least %v", description, silence, promisedSilence)
-				}
-				if duration := failureTime.Sub(startTime); duration > timeout+promisedSilence+300*time.Millisecond {
-					t.Errorf("%s: failed after %v, expected one timeout after the silence", description, duration)
+				if failureTime != variant.deadline {
+					t.Errorf("%s: failed %v after the deadline, expected 0", description, failureTime.Sub(variant.deadline))
 				}
 				// A path that recovers during the test must get a request to answer.
-				if lastAge := failureTime.Sub(r.requestTimes[len(r.requestTimes)-1]); lastAge > timeout {
-					t.Errorf("%s: last request %v before the failure, expected one timeout", description, lastAge)
+				if lastAge := failureTime.Sub(r.requestTimes[len(r.requestTimes)-1]); lastAge > timeout+requestLeadTime+time.Microsecond {
+					t.Errorf("%s: last request %v before the failure, expected one timeout and %v", description, lastAge, requestLeadTime)
 				}
 			}
 		}
 	}
 }
 
-func TestArrivalDuringTestRevokesTheEarlierSilence(t *testing.T) {
-	r := newDetectorRun(StateAlive, pathLimits)
-	silenceTime := r.now.Add(-500 * time.Millisecond)
-	r.startTest(r.now, r.now, cause{isMiss: true, silenceTime: silenceTime, announcedTime: silenceTime})
-	r.runFor(300 * time.Millisecond)
-	r.recordArrival()
+// On a slow path, the echoes of probes from before the suspicion keep arriving. They end no test, but show that the path delivers.
+func TestEchoDiscardsTheRequestsBeforeIt(t *testing.T) {
+	l := pathLimits
+	l.deadline = startTime
+	r := newDetectorRun(StateAlive, l)
+	for index := range promisedRequestCount {
+		r.verdict.requestTimes = append(r.verdict.requestTimes, startTime.Add(time.Duration(index-100)*slowRequestInterval))
+	}
+	echoTime := r.verdict.requestTimes[9]
+	r.startTest(r.now, r.now, cause{isMiss: true})
+	r.recordRoundTrip(echoTime, echoTime+1)
 	r.runFor(time.Minute)
-	if duration := r.transitionTimes[StateFailed].Sub(startTime); duration < pathLimits.timeout+promisedSilence {
-		t.Errorf("failed %v after the first request, expected at least %v", duration, pathLimits.timeout+promisedSilence)
+	if r.state != StateFailed || len(r.requestTimes) != 10 {
+		t.Errorf("state %v after %d more requests, expected failed after 10", r.state, len(r.requestTimes))
+	}
+}
+
+func TestRenewalNeedsNewRequests(t *testing.T) {
+	l := pathLimits
+	l.deadline = startTime
+	r := newDetectorRun(StateFailed, l)
+	r.startMissTest()
+	if r.verdict.expiryTime >= r.now {
+		t.Errorf("the verdict was renewed before a request timed out")
+	}
+	r.runFor(time.Second)
+	if len(r.requestTimes) != renewalRequestCount || r.verdict.expiryTime < r.now {
+		t.Errorf("%d requests and a verdict that is valid for %v, expected %d and a valid one",
+			len(r.requestTimes), r.verdict.expiryTime.Sub(r.now), renewalRequestCount)
 	}
 }
 
@@ -224,26 +233,16 @@ func TestFirstRequestsOfATest(t *testing.T) {
 	}
 }
 
-func TestMinFailureAgeDelaysTheFailure(t *testing.T) {
-	l := pathLimits
-	l.minFailureAge = 2 * time.Second
-	r := newDetectorRun(StateUnknown, l)
-	r.startMissTest()
-	r.runFor(time.Minute)
-	if duration := r.transitionTimes[StateFailed].Sub(startTime); duration != l.minFailureAge {
-		t.Errorf("failed after %v, expected %v", duration, l.minFailureAge)
-	}
-}
-
 func TestStallPostponesEveryTransitionByItsDuration(t *testing.T) {
 	const stallDuration = 700 * time.Millisecond
 	reference, stalled := newDetectorRun(StateAlive, pathLimits), newDetectorRun(StateAlive, pathLimits)
 	for _, r := range []*detectorRun{reference, stalled} {
-		r.startTest(r.now, r.now, cause{isMiss: true, silenceTime: r.now, announcedTime: r.now})
+		r.startTest(r.now, r.now, cause{isMiss: true, silenceTime: r.now})
 		r.runFor(time.Millisecond)
 	}
 	stalled.now = stalled.now.Add(stallDuration)
 	stalled.postpone(stallDuration)
+	stalled.limits.deadline = stalled.limits.deadline.Add(stallDuration)
 	reference.runFor(time.Minute)
 	stalled.runFor(time.Minute)
 	for _, state := range []State{StateDown, StateFailed} {
@@ -257,7 +256,7 @@ func TestDeadlineAdvancesRequestsAndOmitsNone(t *testing.T) {
 	for timeout := 50 * time.Millisecond; timeout <= time.Second; timeout += 50 * time.Millisecond {
 		for remainingTime := time.Millisecond; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
 			l := pathLimits
-			l.timeout, l.minFailureTime, l.deadline = timeout, startTime.Add(time.Minute), startTime.Add(remainingTime)
+			l.timeout, l.deadline = timeout, startTime.Add(remainingTime)
 			r := newDetectorRun(StateAlive, l)
 			r.startMissTest()
 			r.runFor(time.Hour)

@@ -68,8 +68,8 @@ func (p *Shard) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency,
 // HandleMessage processes a message of wire.ProtocolProbe that arrived on path at arrivalTime.
 func (p *Shard) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
 	messageType := wire.MessageType(message[0])
-	if messageType == wire.MessageEchoQuery || messageType == wire.MessageEchoReport {
-		p.handleEchoMessage(now, arrivalTime, path, message)
+	if messageType == wire.MessageEchoQuery {
+		p.answerEchoQuery(now, arrivalTime, path, message)
 	}
 	if messageType != wire.MessageProbe && messageType != wire.MessageProbeRequest {
 		return
@@ -91,9 +91,8 @@ func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 	// Probes that are missing after a long outage, a local stall or a backlog say nothing about the path's loss rate.
 	countsLoss := !monitor.isAfterLongOutage(now) && monitor.inbound.arrivalTime >= max(p.resumeTime, p.backlogTime)
 	packetCount, lostCount, isComparable := monitor.outbound.subtractCounts(probe.Echo)
-	if isComparable && probe.Echo.IsValid && packetCount > lostCount && !monitor.inbound.isNewerThan(probe) {
-		monitor.progressTime, monitor.progressRoundTrip = monitor.inbound.arrivalTime, monitor.roundTrip
-	}
+	hasProgress := isComparable && probe.Echo.IsValid && packetCount > lostCount && !monitor.inbound.isNewerThan(probe)
+	previousArrivalTime, previousRoundTrip := monitor.inbound.arrivalTime, monitor.roundTrip
 	gapDuration := max(0, arrivalTime.Sub(monitor.inbound.arrivalTime))
 	isNewest := monitor.inbound.recordProbe(arrivalTime, probe, countsLoss)
 	monitor.inbound.startSettling(arrivalTime.Add(monitor.getReorderTime()))
@@ -104,6 +103,9 @@ func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 	monitor.recordArrival()
 	p.recordUplinkArrival(monitor.Path.Local, arrivalTime)
 	p.recordEcho(now, arrivalTime, monitor, probe, isNewest)
+	if hasProgress { // The peer has counted a packet since it sent the previous probe.
+		monitor.outboundDeliveryTime = previousArrivalTime.Add(-max(previousRoundTrip, monitor.roundTrip))
+	}
 	if isNewest {
 		p.recordAnnouncement(now, arrivalTime, monitor, probe)
 	}
@@ -170,7 +172,7 @@ func (p *Shard) recordRoundTrip(now mesh.Time, monitor *Monitor, echoTime mesh.T
 		monitor.Peer.changeCount++
 		p.options.OnTestPassed()
 	}
-	if previous >= StateDown && monitor.state == StateAlive && monitor.isInUse() && monitor.EarlierOnsetTime() != 0 {
+	if previous >= StateDown && monitor.state == StateAlive && monitor.isInUse() && monitor.hasUnconfirmedRecovery() {
 		p.Test(now, monitor)
 	}
 	p.recordUplinkRoundTrip(now, monitor.Path.Local, echoTime, latestSendTime)

@@ -32,7 +32,6 @@ type Monitor struct {
 
 	inbound  inboundState
 	outbound outboundState
-	series   requestSeries
 
 	// These serve timeouts and never decisions, so they may be of any age (P4).
 	roundTrip        time.Duration
@@ -42,24 +41,22 @@ type Monitor struct {
 	growthTime       mesh.Time     // when a round trip last exceeded the previous one by more than a spike
 	growthBase       time.Duration // the round trip before that growth began
 
-	index              int // in Shard.monitors
-	nextSendTime       mesh.Time
-	lastSendTime       mesh.Time
-	unacknowledgedTime mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
-	dueTime            mesh.Time     // when the peer's next probe should arrive; mesh.Never if it announced none
-	announcedInterval  time.Duration // the NextInterval of the newest probe received
-	answerTime         mesh.Time     // see AnswerTime
-	lastEchoTime       mesh.Time     // the send time of the newest probe that the peer echoed, however late
-	echoArrivalTime    mesh.Time     // when that echo first arrived
-	progressTime       mesh.Time     // the arrival of the latest probe after whose sending the peer has counted a packet
-	progressRoundTrip  time.Duration // roundTrip at progressTime
-	lastTestTime       mesh.Time
-	lastReplyTime      mesh.Time
-	outageStartTime    mesh.Time // when the state last left StateAlive
-	outageOnsetTime    mesh.Time // getOnsetTime at that time
-	outageEndTime      mesh.Time
-	recoveryTime       mesh.Time // see RecoveryTime
-	queueEndTime       mesh.Time // see QueueEndTime
+	index                int // in Shard.monitors
+	nextSendTime         mesh.Time
+	lastSendTime         mesh.Time
+	unacknowledgedTime   mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
+	dueTime              mesh.Time     // when the peer's next probe should arrive; mesh.Never if it announced none
+	announcedInterval    time.Duration // the NextInterval of the newest probe received
+	answerTime           mesh.Time     // see AnswerTime
+	lastEchoTime         mesh.Time     // the send time of the newest probe that the peer echoed, however late
+	echoArrivalTime      mesh.Time     // when that echo first arrived
+	outboundDeliveryTime mesh.Time     // the peer has counted a probe or data packet that was sent after it
+	lastTestTime         mesh.Time
+	lastReplyTime        mesh.Time
+	outageStartTime      mesh.Time // when the state last left StateAlive
+	outageOnsetTime      mesh.Time // getOnsetTime at that time
+	outageEndTime        mesh.Time
+	recoveryTime         mesh.Time // see RecoveryTime
 
 	sequenceNumber uint16 // of the latest probe sent
 	replyCount     uint8  // see claimReply
@@ -98,11 +95,6 @@ func (p *Shard) MonitorPath(path mesh.Path) *Monitor {
 
 // State returns whether the path delivers.
 func (m *Monitor) State() State { return m.state }
-
-// HasFailed reports whether the path is in StateFailed by a verdict that still justifies a move (P5).
-func (m *Monitor) HasFailed(now mesh.Time) bool {
-	return m.state == StateFailed && now.Sub(m.failureTime) <= maxFailureAge
-}
 
 // HasAnswered reports whether an echo has arrived within the window. Its round trip may be too long for a sample.
 func (m *Monitor) HasAnswered(now mesh.Time) bool {
@@ -153,7 +145,7 @@ func (m *Monitor) IsOverdue(now mesh.Time) bool {
 
 // AwaitsFirstAnswer reports whether flows were restored on the path so recently that a long round trip explains its StateDown.
 func (m *Monitor) AwaitsFirstAnswer(now mesh.Time) bool {
-	return m.roundTripCount == 0 && m.isInUse() && now.Sub(m.demand.firstUseTime) < silentFailureAge-downLeadTime
+	return m.roundTripCount == 0 && m.isInUse() && now.Sub(m.demand.firstUseTime) < mesh.FailureTimeout-failureSilence
 }
 
 // HadOutage reports whether the path, and not its whole peer, stopped answering within the window.

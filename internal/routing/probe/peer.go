@@ -236,6 +236,7 @@ func (p *Shard) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	peer.uplinks, peer.statusTime = wire.UplinkStatus{Copies: peer.uplinks.Copies, Drained: peer.uplinks.Drained}, 0
 	for _, monitor := range peer.monitors {
 		monitor.inbound, monitor.outbound, monitor.data = newInboundState(), outboundState{}, nil
+		monitor.verdict.requestTimes = nil // The restart has lost the requests and the answers that were in flight.
 	}
 }
 

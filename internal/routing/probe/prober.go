@@ -7,6 +7,7 @@
 //
 // A packet that is overdue or unacknowledged starts a test, a sequence of requests that ends in a round trip or in a change of
 // state. One state machine (detector.go) runs the tests of each path (check.go) and of each local uplink (uplink.go).
+// A path in use that stays silent fails at one deadline (deadline.go), once enough requests have timed out (verdict.go).
 //
 // All of that happens in the Shard of the path's remote site. Shards share no state, so each may have its own thread, and a Prober
 // is the view of all of them. The package does no I/O and no locking.
@@ -100,8 +101,8 @@ func (p *Prober) Test(now mesh.Time, monitor *Monitor) { monitor.shard.Test(now,
 func (p *Prober) Retest(now mesh.Time, monitor *Monitor) { monitor.shard.Retest(now, monitor) }
 
 // ConfirmFailure calls Shard.ConfirmFailure.
-func (p *Prober) ConfirmFailure(now mesh.Time, monitor *Monitor) bool {
-	return monitor.shard.ConfirmFailure(now, monitor)
+func (p *Prober) ConfirmFailure(now mesh.Time, monitor *Monitor) {
+	monitor.shard.ConfirmFailure(now, monitor)
 }
 
 // SetBaseRate calls Shard.SetBaseRate.

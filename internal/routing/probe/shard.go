@@ -93,8 +93,9 @@ type Shard struct {
 	stallTime       mesh.Time     // the end of the latest stall
 	resumeTime      mesh.Time     // the start, or the end of the latest stall beyond maxBufferedStall
 	stallDuration   time.Duration // of all stalls
-	pauseEndTime    mesh.Time     // of the latest stall between minVerdictPause and maxBufferedStall
+	pauseEndTime    mesh.Time     // of the latest stall between minSubtractedPause and maxBufferedStall
 	pauseDuration   time.Duration // of that stall
+	moveDuration    time.Duration // see Prober.SetMoveDuration
 
 	buffer       []byte
 	reportBuffer []wire.Report
@@ -263,7 +264,7 @@ func (p *Shard) HandleStall(now mesh.Time, duration time.Duration) {
 		for _, monitor := range p.testedMonitors {
 			monitor.postpone(duration)
 		}
-		if duration >= minVerdictPause { // The gateway may have slept for one tick of it.
+		if duration >= minSubtractedPause { // The gateway may have slept for one tick of it.
 			p.pauseEndTime, p.pauseDuration = now, duration-p.options.TickInterval
 		}
 		return

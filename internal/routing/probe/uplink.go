@@ -49,8 +49,8 @@ func (p *Shard) SetUplinkPresent(now mesh.Time, index mesh.UplinkIndex, isPresen
 			continue
 		}
 		if previous := monitor.state; !isPresent {
-			monitor.state, monitor.suspicionTime, monitor.failureTime, monitor.test = StateFailed, now, now, test{}
-			monitor.lastTestTime, monitor.queueEndTime = now, 0
+			monitor.suspicionTime, monitor.lastTestTime = now, now
+			monitor.markFailed(now.Add(verdictLifetime))
 			p.handleTransition(now, monitor, previous)
 		} else if monitor.getRate(now) != RateNone {
 			p.sendRequest(now, monitor)

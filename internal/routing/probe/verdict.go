@@ -1,116 +1,113 @@
 package probe
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// This file bounds the time of StateFailed on a path in use: P5 sets the earliest, and the 3 s of a failover the latest.
 const (
-	// sparseFailureSilence replaces failureSilence on a path without critical flows. A deep buffer can fill between two of its
-	// packets, which is no failure (P5).
-	sparseFailureSilence = 2400 * time.Millisecond
-	// maxVerdictDelay is the time from the earliest possible onset of a failure to its verdict. It leaves time for the commit.
-	maxVerdictDelay = mesh.MaxFailoverTime - 100*time.Millisecond
-	// minVerdictPause is the shortest pause of the gateway that delays a verdict. A shorter one resembles the gap between two probes.
-	minVerdictPause = 250 * time.Millisecond
-	// resumeMargin is by how much a verdict after a pause or a start precedes its deadline, because the gateway is busy then.
-	resumeMargin = 100 * time.Millisecond
-	// maxQueuedSilence is the time from the earliest possible onset of a failure to QueueEndTime. A failure makes the gateway busy too.
-	maxQueuedSilence = maxVerdictDelay - resumeMargin
+	// failureRequestCount unanswered requests are necessary for StateFailed. A path that
+	// delivers half of its round trips loses that many in a row once in a million tests.
+	failureRequestCount = 20
+	// renewalRequestCount renew that verdict. No scheduled probe has been answered since either.
+	renewalRequestCount = lossyDownRequestCount
+	// verdictLifetime is how long StateFailed justifies a move. The move must take effect within 3 s of the loss (P5).
+	verdictLifetime = 1500 * time.Millisecond
+	// The requests leave in bursts, which saves wake-ups. Even at minBurstInterval, they span the 100 ms of loss that P5 calls a failure.
+	burstSize        = 4
+	minBurstInterval = 25 * time.Millisecond
+	// requestLeadTime is by how much the last request times out before the deadline, in case it has to wait for a budget.
+	requestLeadTime = 300 * time.Millisecond
+
+	// minSlowRoundTrip is the round-trip time from which a miss and then the timeout of a request may exceed the deadline.
+	minSlowRoundTrip = time.Second
+	// slowRequestInterval puts failureRequestCount requests on a slow path within the time that a failover has beyond its round trip.
+	slowRequestInterval = 100 * time.Millisecond
 )
 
-// getMinFailureTime returns until when a queue could explain the running test.
-func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
+// verdict is the evidence that a path in use has failed (P5). The zero value is none.
+//
+// A path has failed once its deadline has passed and failureRequestCount requests have timed out, with no answer to a later probe.
+type verdict struct {
+	requestTimes []mesh.Time // of the requests after the last probe that was echoed, oldest first
+	expiryTime   mesh.Time   // until when the latest verdict of the present outage justifies a move; 0 if there has been none
+}
+
+func (v *verdict) getRequiredCount() int {
+	if v.expiryTime != 0 {
+		return renewalRequestCount
+	}
+	return failureRequestCount
+}
+
+// forgetRequestsBefore discards the requests that the echo of a probe sent at sendTime has answered or overtaken.
+func (v *verdict) forgetRequestsBefore(sendTime mesh.Time) {
+	count, _ := slices.BinarySearch(v.requestTimes, sendTime)
+	v.requestTimes = slices.Delete(v.requestTimes, 0, count)
+}
+
+// getRequestTime returns when the next request is due, or mesh.Never if enough have left.
+// The bursts divide the remaining time evenly, so that an outage that ends meanwhile is noticed.
+func (v *verdict) getRequestTime(l limits) mesh.Time {
+	count := len(v.requestTimes)
+	missingCount := v.getRequiredCount() - count
 	switch {
-	case m.hasFailedInOutage(): // The test only renews that verdict.
-		return m.failureTime
-	case m.hasRoundTripGrown():
-		return m.getVerdictDeadline(now)
-	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
-		return m.getVerdictDeadline(now).Add(-resumeMargin)
-	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime), m.EarlierOnsetTime() != 0:
-		return m.getDeliveryTime().Add(failureSilence)
-	}
-	return m.getOnsetTime().Add(sparseFailureSilence)
-}
-
-// hasFailedInOutage reports whether the present outage has had a verdict, and no queue or pause has cast doubt on it since.
-func (m *Monitor) hasFailedInOutage() bool {
-	return m.state >= StateDown && m.failureTime >= m.outageStartTime && m.failureTime > max(m.growthTime, m.shard.resumeTime, m.shard.pauseEndTime)
-}
-
-// QueueEndTime returns until when a queue that filled between two packets may explain StateFailed, or 0.
-// Such a queue is no failure (P5), so flows that can still leave in time afterwards keep their dwell time until then.
-func (m *Monitor) QueueEndTime() mesh.Time { return m.queueEndTime }
-
-// computeQueueEndTime returns QueueEndTime for the running test.
-func (m *Monitor) computeQueueEndTime(now mesh.Time) mesh.Time {
-	if m.EarlierOnsetTime() != 0 { // That outage ended without a longer round trip, so it lost packets.
+	case missingCount <= 0:
+		return mesh.Never
+	case count == 0:
 		return 0
+	case count%burstSize != 0:
+		return v.requestTimes[count-1]
 	}
-	// Packets that arrive after the miss may have been queued since before a failure.
-	return max(min(m.getDeliveryTime(), m.suspicionTime.Add(-m.Timeout(now))), m.demand.firstUseTime).Add(maxQueuedSilence)
+	lastTime := v.requestTimes[count-1]
+	remainingTime := l.deadline.Sub(lastTime) - l.timeout - requestLeadTime
+	return lastTime.Add(max(minBurstInterval, remainingTime/time.Duration(missingCount/burstSize)))
 }
 
-// measureRecentPause returns the part of the gateway's latest short pause that followed the onset. A failover's count excludes it.
-func (m *Monitor) measureRecentPause() time.Duration {
-	return max(0, min(m.shard.pauseDuration, m.shard.pauseEndTime.Sub(m.getOnsetTime())))
+// getFailureTime returns when the path has failed unless it answers before, or mesh.Never while requests are missing.
+func (v *verdict) getFailureTime(l limits) mesh.Time {
+	requiredCount := v.getRequiredCount()
+	if len(v.requestTimes) < requiredCount {
+		return mesh.Never
+	}
+	return max(l.deadline, v.requestTimes[requiredCount-1].Add(l.timeout))
 }
 
-// hasRoundTripGrown reports whether a queue may have been filling when the running test began.
-func (m *Monitor) hasRoundTripGrown() bool { return m.suspicionTime.Sub(m.growthTime) < failureSilence }
-
-// getVerdictDeadline returns when the flows on the path need the result of the running test. A slow
-// path shows its failure a round trip late, and the silence that P5 demands may then exceed maxVerdictDelay.
-func (m *Monitor) getVerdictDeadline(now mesh.Time) mesh.Time {
-	if onsetTime := m.EarlierOnsetTime(); onsetTime > m.shard.resumeTime {
-		return onsetTime.Add(maxVerdictDelay)
-	}
-	onsetTime := max(m.getOnsetTime().Add(m.measureRecentPause()), m.shard.resumeTime)
-	silenceTime := m.getDeliveryTime().Add(m.roundTrip + inUseInterval)
-	// One failure does not stop the two directions one after the other. Two queues do, and so does a relay
-	// that releases the packets of a pause onto a path that is down already.
-	isRelayPause := m.Path.IsRelayed() && m.state >= StateDown && m.outageStartTime < m.inbound.arrivalTime
-	dueTime := m.inbound.arrivalTime.Add(m.announcedInterval)
-	if m.hasRoundTripGrown() && !isRelayPause && m.inbound.arrivalTime > m.test.startTime && now.Sub(dueTime) > m.getDelayMargin(now) {
-		silenceTime = max(silenceTime, dueTime)
-	}
-	return max(onsetTime.Add(maxVerdictDelay), silenceTime.Add(failureSilence))
+// HasFailed reports whether the path is in StateFailed by a verdict that still justifies a move (P5).
+func (m *Monitor) HasFailed(now mesh.Time) bool {
+	return m.state == StateFailed && now <= m.verdict.expiryTime
 }
 
-// getOnsetTime returns the earliest time since which the flows on the path may have been without delivery.
-func (m *Monitor) getOnsetTime() mesh.Time { return max(m.getDeliveryTime(), m.demand.firstUseTime) }
-
-// EarlierOnsetTime returns the onset of a recent outage that may continue, or 0. The peer holds its echo until
-// one gets through, so an outage that only changes its direction seems to end. But no later round trip completes.
-func (m *Monitor) EarlierOnsetTime() mesh.Time {
-	if m.lastRoundTripTime < m.outageEndTime && !m.hasRoundTripGrown() && m.suspicionTime.Sub(m.outageOnsetTime) < maxVerdictDelay {
-		return m.outageOnsetTime
+// ConfirmFailure keeps the verdict on a path in StateFailed valid for flows that wait. The path may recover
+// without a round trip to show it, so it is tested again, early enough for the verdict not to expire.
+func (p *Shard) ConfirmFailure(now mesh.Time, monitor *Monitor) {
+	if monitor.state != StateFailed {
+		return
 	}
-	return 0
+	if now.Add(monitor.Timeout(now)+requestLeadTime) > monitor.verdict.expiryTime && !monitor.isTesting() {
+		p.startTest(now, monitor, now, cause{isMiss: true})
+	}
+	if !monitor.HasFailed(now) {
+		monitor.state = StateDown
+	}
 }
 
-// TwoWayDeliveryTime returns until when both directions are known to have delivered packets. The
-// peer's counts show that even while an overflowing queue takes every probe on its way there.
-func (m *Monitor) TwoWayDeliveryTime() mesh.Time {
-	if m.progressTime == 0 {
-		return 0
-	}
-	return m.progressTime.Add(-max(m.roundTrip, m.progressRoundTrip))
+// IsSlow reports whether the path needs PrepareVerdict to meet its deadline.
+func (m *Monitor) IsSlow() bool {
+	return m.roundTrip+m.jitterMargin >= minSlowRoundTrip && m.shard.options.MissCount == 1
 }
 
-// getDeliveryTime returns until when the direction that the running test suspects is known to have delivered probes or data.
-func (m *Monitor) getDeliveryTime() mesh.Time {
-	arrivalTime := m.inbound.arrivalTime
-	// A peer that hears nothing stops probing, or never starts. Its data then says nothing about the suspected direction.
-	if m.data != nil && m.announcedInterval != 0 && m.data.advanceTime.Sub(arrivalTime) < MaxIdleProbeInterval {
-		arrivalTime = max(arrivalTime, m.data.advanceTime)
+// PrepareVerdict must be called in every tick in which the path of monitor is slow and has flows within their dwell time.
+// It keeps requests in flight, so that those of a verdict have left by the time that a failure shows.
+func (p *Prober) PrepareVerdict(now mesh.Time, monitor *Monitor) {
+	shard, requestTimes := monitor.shard, monitor.verdict.requestTimes
+	isDue := len(requestTimes) == 0 || now.Sub(requestTimes[len(requestTimes)-1]) > slowRequestInterval-p.TickInterval()/2
+	if isDue && monitor.verdict.expiryTime == 0 && shard.options.Sender.HasBudget(now, monitor.Path, mesh.ClassSample) {
+		sequenceNumber := monitor.sequenceNumber
+		if shard.sendProbe(now, monitor, mesh.Urgent, mesh.ClassSample, true); monitor.sequenceNumber != sequenceNumber {
+			monitor.verdict.requestTimes = append(monitor.verdict.requestTimes, now)
+		}
 	}
-	if m.inbound.arrivalTime >= m.test.startTime { // The probes that still arrive tell whether any packet has reached the peer.
-		// A relay that resumes from a pause has held that probe for longer than the next.
-		arrivalTime = m.progressTime.Add(min(0, m.roundTrip-m.progressRoundTrip))
-	}
-	return max(m.lastRoundTripTime, arrivalTime.Add(-m.roundTrip))
 }

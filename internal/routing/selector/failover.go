@@ -8,13 +8,14 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+// Flows may wait for a queue, a better path or their turn, as long as the rest of the failover still fits; see hasTimeFor.
 const (
-	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
-	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
-	maxEvacuationTime = 2100 * time.Millisecond
-	// maxKnownQueueWait replaces it on a path whose queue has shown.
-	maxKnownQueueWait = 2400 * time.Millisecond
-	// urgentDuration is the last part of mesh.MaxFailoverTime, in which flows wait for nothing that no promise demands.
+	// exitDuration is the last part of a failover, in which flows that are not critical leave at their turn. A silence before it
+	// is often a queue. The turns must count from its start, because all gateways behind one fault reach it together.
+	exitDuration = 2300 * time.Millisecond
+	// evacuationDuration is the last part of that, in which flows leave however congested the alternatives are.
+	evacuationDuration = 900 * time.Millisecond
+	// urgentDuration is the last part of that, in which flows wait for nothing that no promise demands.
 	urgentDuration = 300 * time.Millisecond
 	// searchTimeout is how long flows wait for a search to find a better path. It covers a relay's answer and a test through it.
 	searchTimeout = 700 * time.Millisecond
@@ -78,11 +79,10 @@ func isSearchDue(now mesh.Time, group *Group) bool {
 // timeFailover sets how many flows leave a path that is down now, given that ranked has a candidate.
 func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *ranking, isWaiting bool) {
 	current, second := group.getCurrent(), group.findPath(group.Second.Path)
-	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
+	isLate := !hasTimeFor(now, group, evacuationDuration)
 	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // An offer may be lost.
-	mayBeQueued := group.IsGreedy || (current.IsQueueing || mayHaveUnreportedQueue(now, group, &ranked.candidates[0])) && !group.Policy.IsCritical()
-	if current.Liveness == LivenessDown && (mayBeQueued && mayDefer || awaitsKnownQueue(now, group, &ranked.candidates[0])) {
-		return // A queue can delay a path by more than a second.
+	if current.Liveness == LivenessDown && awaitsQueue(now, group, &ranked.candidates[0]) {
+		return
 	}
 	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
 	answerTime := cmp.Or(group.FirstAnswerTime, ranked.candidates[0].AnswerTime)
@@ -96,29 +96,38 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	}
 	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer || group.PathRate < minMoveRate
 	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
-	if plan.OverridesDwell && now < current.QueueEndTime && second == nil {
-		plan.OverridesDwell, plan.RetryTime = false, current.QueueEndTime
-	}
 	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
 	if mayDefer {
-		plan.Share = p.computeExitShare(now, group, min(current.LastArrivalTime, group.StartTime), group.IsLocalUplinkSilent)
+		plan.Share = p.computeExitShare(now, group, getExitStartTime(now, group), group.IsLocalUplinkSilent)
 	}
 }
 
-// awaitsKnownQueue reports whether flows that are not critical have time to wait for a queue that has shown. One that
-// overflows can take every round trip for seconds, but a failover's time only begins once a direction delivers nothing.
-func awaitsKnownQueue(now mesh.Time, group *Group, target *Candidate) bool {
+// getExitStartTime returns since when the flows of group may leave a path that is down or has failed.
+func getExitStartTime(now mesh.Time, group *Group) mesh.Time {
 	current := group.getCurrent()
-	silence := now.Sub(max(estimateOnsetTime(group), current.DeliveryTime))
-	return current.IsQueueing && !group.Policy.IsCritical() && silence < maxKnownQueueWait &&
-		silence+urgentDuration+2*target.Timeout+group.MoveDuration < mesh.MaxFailoverTime
+	if current.Liveness == LivenessFailed {
+		return min(current.LastArrivalTime, group.StartTime)
+	}
+	return now.Add(min(0, current.getRemainingTime(now)-exitDuration))
 }
 
-// mayHaveUnreportedQueue reports whether a queue that filled between two packets explains the outage of group, and its
-// flows have time to find out. The wait leaves time for a search, in case target fails during their move.
-func mayHaveUnreportedQueue(now mesh.Time, group *Group, target *Candidate) bool {
-	isSiteChange := target.Path.Site != group.getCurrent().Path.Site // The failover delay of the service sets that wait.
-	return group.HasMovableFlow && !isSiteChange && hasTimeFor(now, group, searchTimeout+4*target.Timeout+group.MoveDuration)
+// awaitsQueue reports whether flows stay on a path that is down, because a queue can delay it by more than a second.
+// The likelier a queue is, and the more a needless move would cost, the less time they reserve for the move.
+func awaitsQueue(now mesh.Time, group *Group, target *Candidate) bool {
+	current, reserve := group.getCurrent(), max(evacuationDuration, searchTimeout+4*target.Timeout) // target may fail during the move.
+	switch {
+	case group.Policy.IsCritical():
+		return false
+	case current.IsQueueing: // A queue that overflows takes every round trip for seconds.
+		reserve = urgentDuration + max(urgentDuration, 2*target.Timeout)
+	case group.IsGreedy:
+		reserve = max(evacuationDuration, 2*target.Timeout)
+	case !group.HasMovableFlow, target.Path.Site != current.Path.Site: // The dwell time or the service's failover delay sets that wait.
+		return false
+	case target.MeteredCount <= current.MeteredCount || group.Policy.Priority <= policy.LowestInteractivePriority:
+		reserve = max(reserve, exitDuration)
+	}
+	return hasTimeFor(now, group, reserve)
 }
 
 // hasReplacement reports whether the best candidate meets the SLA, or lacks nothing but the packets that it lost in an outage.
@@ -134,18 +143,12 @@ func (r *ranking) hasReplacement() bool {
 
 // hasTimeFor reports whether the failover of group would still be in time if it ended duration after now.
 func hasTimeFor(now mesh.Time, group *Group, duration time.Duration) bool {
-	return now.Sub(estimateOnsetTime(group))+duration < mesh.MaxFailoverTime
+	return duration < group.getCurrent().getRemainingTime(now)
 }
 
-// estimateOnsetTime returns the earliest time since which the path of group may have delivered nothing.
-func estimateOnsetTime(group *Group) mesh.Time {
-	if onsetTime := group.getCurrent().EarlierOnsetTime; onsetTime != 0 {
-		return onsetTime
-	}
-	if group.getCurrent().LastArrivalTime >= group.StartTime { // Only the outbound direction has failed.
-		return group.getCurrent().LastRoundTripTime
-	}
-	return group.getCurrent().AnswerTime
+// getRemainingTime returns for how long after now flows may stay on a path that has stopped delivering.
+func (p *PathState) getRemainingTime(now mesh.Time) time.Duration {
+	return p.FailureDeadline.Sub(now) + mesh.MaxFailoverTime - mesh.FailureTimeout
 }
 
 // expectsBetterPath reports whether flows should wait for more answers, because a move binds them for the dwell time.

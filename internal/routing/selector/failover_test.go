@@ -72,10 +72,12 @@ func TestFailOver(t *testing.T) {
 		"its test cannot start within 3 s": {
 			group: newFailingGroup(voice, down, lateAge, good), modify: func(g *selector.Group) { g.Paths[0].IsOverdue = false }, expected: moved,
 		},
-		"flow that is not critical waits for a queue": {group: newFailingGroup(bulk, down, time.Second, good)},
+		"flow that is not critical waits for a queue":  {group: newFailingGroup(bulk, down, 500*time.Millisecond, good)},
+		"that wait is short without a sign of one":     {group: newFailingGroup(bulk, down, time.Second, good), expected: moved},
+		"it is long before a move to a metered uplink": {group: newFailingGroup(bulk, down, time.Second, newPath(lte, 40))},
 		"overflowing queue takes every round trip, but data crosses it": {
 			group: newFailingGroup(bulk, down, lateAge, good), modify: func(g *selector.Group) {
-				g.Paths[0].IsQueueing, g.Paths[0].DeliveryTime = true, subtractAge(time.Second)
+				g.Paths[0].IsQueueing, g.Paths[0].FailureDeadline = true, subtractAge(time.Second).Add(mesh.FailureTimeout)
 			},
 		},
 		"queue that delivers nothing is left within 3 s": {

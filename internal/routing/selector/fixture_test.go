@@ -88,6 +88,7 @@ func newPath(path mesh.Path, latencyMs float64, options ...option) selector.Path
 func withRoundTripAge(age time.Duration) option {
 	return func(s *selector.PathState) {
 		s.LastRoundTripTime, s.AnswerTime, s.LastArrivalTime = subtractAge(age), subtractAge(age), subtractAge(age)
+		s.FailureDeadline = subtractAge(age).Add(mesh.FailureTimeout)
 	}
 }
 

@@ -43,8 +43,6 @@ type Group struct {
 
 	// ProbingDuration is for how long the gateway has probed without a stall.
 	ProbingDuration time.Duration
-	// MoveDuration is the time that the gateway needs to move all of its flows.
-	MoveDuration time.Duration
 	// Elapsed is the time for which this plan releases paced moves.
 	Elapsed time.Duration
 	// IsReviewDue is true about once a second.

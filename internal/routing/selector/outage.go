@@ -78,7 +78,7 @@ func (p *Planner) planOutage(now mesh.Time, group *Group, plan *Plan) {
 func isCoveredBySecondPath(now mesh.Time, group *Group, plan *Plan) bool {
 	second, pair := group.findPath(group.Second.Path), group.newPair(group.getCurrent())
 	// A test that waits for its budget never becomes overdue, so the second path must also have answered lately.
-	if !group.Second.IsActive() || !pair.isCovered(second) || now.Sub(second.AnswerTime) >= maxCoveredOutage {
+	if !group.Second.IsActive() || !pair.isCovered(second) || now.Sub(second.AnswerTime) >= maxCoverAnswerAge {
 		return false
 	}
 	if second.LastRoundTripTime > group.StartTime && second.IsReady(now) {

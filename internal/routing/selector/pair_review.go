@@ -7,9 +7,13 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// maxCoveredOutage is how long flows keep a silent path of their pair. The other path carries them meanwhile, and most outages
-// end by themselves. It allows for LivenessFailed on all but slow paths, and for the binding within the 3 s of a failover.
-const maxCoveredOutage = 1700 * time.Millisecond
+const (
+	// coveredOutageReserve is the remaining time of a failover at which flows give up a silent path of their pair.
+	// The other path carries them until then, and most outages end by themselves.
+	coveredOutageReserve = 1800 * time.Millisecond
+	// maxCoverAnswerAge is the age of its last answer up to which a path counts as carrying the copies.
+	maxCoverAnswerAge = 1700 * time.Millisecond
+)
 
 // pairAction is a step that is no path change (P5), so that flows within their dwell time take it too.
 type pairAction uint8
@@ -51,28 +55,34 @@ func (p *Planner) planPairAction(now mesh.Time, group *Group, plan *Plan) bool {
 	return true
 }
 
-// isDropOverdue reports whether a path of group has been silent for maxEvacuationTime, while its site answered on another.
+// isDropOverdue reports whether a path of group is silent in the last part of its failover, while its site answers on another.
 func isDropOverdue(now mesh.Time, group *Group, silent *PathState) bool {
 	returnTime := group.Site.ReturnTime.Add(-group.getCurrent().Timeout) // A return shows one round trip later.
 	return silent.Liveness >= LivenessDown && group.Site.LastRoundTripTime > silent.AnswerTime &&
-		now.Sub(max(silent.LastRoundTripTime, returnTime)) >= maxEvacuationTime
+		max(silent.getRemainingTime(now), mesh.MaxFailoverTime-now.Sub(returnTime)) <= evacuationDuration
 }
 
-// planDrop leaves the flows of group on the kept path, and reports whether that changes anything. If the dropped one has failed, which
-// permits a change, another replaces it. Without one, flows within their dwell time only pause it, so that it permits a change later.
+// planDrop leaves the flows of group on the kept path, and reports whether that changes anything. Another path replaces a silent one,
+// which within the dwell time needs its verdict. Without one, such flows only pause it, so that it permits a change later.
 func (p *Planner) planDrop(now mesh.Time, group *Group, plan *Plan, dropped, kept *PathState, reason mesh.Reason) bool {
 	decision, pair := mesh.Decision{Path: kept.Path, Reason: reason, MeasurementAge: now.Sub(kept.Estimate.OldestTime)}, group.newPair(kept)
 	if reason == mesh.ReasonPathFailed && kept.IsPermittedBy(group.Policy) {
 		choice, isSecond := p.chooseSecond(now, &pair, plan), kept == group.getCurrent()
-		if p.isWorthChanging(&pair, nil, choice) {
+		hasReplacement, mayPause := p.isWorthChanging(&pair, nil, choice), group.HasDwellingFlow && pair.mayKeep(dropped)
+		// Flows within their dwell time that gave up their first path before its verdict could add no other until that time ends.
+		awaitsVerdict := !isSecond && !dropped.HasFailed && dropped.getRemainingTime(now) > urgentDuration/2
+		mayChange := dropped.HasFailed || group.HasMovableFlow || awaitsVerdict
+		if hasReplacement || mayPause && awaitsVerdict {
 			plan.Confirmation = dropped
 		}
 		switch {
-		case plan.Confirmation != nil && dropped.HasFailed:
+		case hasReplacement && mayChange:
 			choice.attach(now, &decision)
-		case group.HasDwellingFlow && pair.mayKeep(dropped) && (isSecond || dropped.HasFailed && !group.HasMovableFlow):
+			plan.IsTentative = !dropped.HasFailed && !group.HasMovableFlow
+		case mayPause && (isSecond || mayChange && !group.HasMovableFlow):
 			decision.Second = mesh.SecondPath{Path: dropped.Path, IsPaused: true}
-		case group.HasDwellingFlow && pair.mayKeep(dropped) && dropped.HasFailed:
+			plan.IsTentative = awaitsVerdict
+		case mayPause && (dropped.HasFailed || awaitsVerdict):
 			plan.SparesDwellingFlows = !plan.IsUrgent // Keeping the path would start a dwell time for the others, so they leave first.
 		}
 	}
@@ -161,7 +171,7 @@ func (pair *Pair) addsJitter(faster, slower *PathState) bool {
 
 // isOutageLasting reports whether flows should give up the silent path, because their site still answers on the other.
 func isOutageLasting(now mesh.Time, silent, other *PathState) bool {
-	isLasting := silent.Liveness == LivenessFailed || silent.Liveness == LivenessDown && now.Sub(silent.AnswerTime) >= maxCoveredOutage
+	isLasting := silent.Liveness == LivenessFailed || silent.Liveness == LivenessDown && silent.getRemainingTime(now) <= coveredOutageReserve
 	return isLasting && other.IsReady(now) && other.AnswerTime > silent.AnswerTime.Add(silent.DownTimeout)
 }
 
@@ -191,6 +201,6 @@ func (pair *Pair) keepsSilentPath(now mesh.Time, silent *PathState, choice secon
 		maxSharedCount = countSharedUplinks(pair.First.Path, choice.Path) - 1
 	}
 	isSilent := silent.Liveness == LivenessSuspect || silent.Liveness == LivenessDown
-	return isSilent && now.Sub(silent.AnswerTime) < maxCoveredOutage/2 && pair.mayStartCopies(silent) &&
+	return isSilent && now.Sub(silent.AnswerTime) < maxCoverAnswerAge/2 && pair.mayStartCopies(silent) &&
 		silent.Path.Site == pair.First.Path.Site && countSharedUplinks(pair.First.Path, silent.Path) <= maxSharedCount
 }

@@ -66,11 +66,8 @@ type PathState struct {
 	LastTestTime      mesh.Time
 	RecoveryTime      mesh.Time     // the end of its latest outage, or 0
 	StallDuration     time.Duration // the total for which local stalls have suspended probing
-	EarlierOnsetTime  mesh.Time     // of an outage that only seemed to end, or 0
-	// QueueEndTime is until when a queue may explain LivenessFailed. It does not override the dwell time of a flow with one path before then.
-	QueueEndTime mesh.Time
-	// DeliveryTime is until when both directions are known to have delivered packets, with or without a round trip, or 0.
-	DeliveryTime mesh.Time
+	// FailureDeadline is when the path has failed unless it answers before, and so when its flows must leave. It is 0 for LivenessUp.
+	FailureDeadline mesh.Time
 	// UplinkSilenceTime is since when IsUplinkSilent has been true.
 	UplinkSilenceTime mesh.Time
 	Timeout           time.Duration

@@ -18,7 +18,7 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 	described := selector.Group{
 		Policy: flowPolicy, Paths: s.states, Second: group.Second, Timers: u.timers, Elapsed: s.elapsed,
 		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
-		HasDwellingFlow: group.HasDwellingFlow(now), MoveDuration: s.estimateMoveDuration(),
+		HasDwellingFlow: group.HasDwellingFlow(now),
 	}
 	if offer := group.Offer; offer != nil {
 		described.Offer, described.IsOfferTentative = offer.Decision.Decision, offer.IsTentative

@@ -155,9 +155,8 @@ func (u *pathInUse) summarizeGroups() {
 
 // reviewPathInUse steps the groups on the path of u if anything may have changed for them, and samples the path faster if it is marginal.
 func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
-	if u.monitor != nil && u.monitor.IsSlow() && !u.isEmpty() {
-		hasDwellingFlow := slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasDwellingFlow(now) })
-		s.prober.WatchSlowPath(now, u.monitor, len(u.groups) > 0, hasDwellingFlow, s.sender.GetWireVersion(u.path.Site))
+	if u.monitor != nil && u.monitor.IsSlow() && slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasDwellingFlow(now) }) {
+		s.prober.PrepareVerdict(now, u.monitor)
 	}
 	current := s.describePathInUse(now, u)
 	if current.Liveness == selector.LivenessDown && u.secondPathGroupCount > 0 {

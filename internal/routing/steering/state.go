@@ -22,10 +22,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		LastArrivalTime: monitor.LastArrivalTime(), LastTestTime: monitor.LastTestTime(),
 		RecoveryTime:      monitor.RecoveryTime(),
 		StallDuration:     monitor.StallDuration(),
-		EarlierOnsetTime:  monitor.EarlierOnsetTime(),
-		DeliveryTime:      monitor.TwoWayDeliveryTime(),
 		UplinkSilenceTime: groups.SilenceTime,
-		QueueEndTime:      s.getQueueEndTime(monitor),
 		Timeout:           monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
 		NoisePercent: monitor.Samples().NoisePercent(),
 		CopyState:    s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
@@ -46,6 +43,9 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 	case probe.StateFailed:
 		state.Liveness = selector.LivenessFailed
 	}
+	if state.Liveness != selector.LivenessUp {
+		state.FailureDeadline = monitor.FailureDeadline()
+	}
 	return state
 }
 
@@ -55,11 +55,6 @@ const moveDurationPerFlow = 8 * time.Microsecond
 // estimateMoveDuration returns the time for a failover of all owned flows, which may share the failed uplink.
 func (s *Steering) estimateMoveDuration() time.Duration {
 	return time.Duration(s.table.OwnedCount()) * moveDurationPerFlow
-}
-
-// getQueueEndTime returns until when flows wait for a queue on the path of monitor, so that all can still leave in time.
-func (s *Steering) getQueueEndTime(monitor *probe.Monitor) mesh.Time {
-	return monitor.QueueEndTime().Add(-s.estimateMoveDuration())
 }
 
 // GetEvidence implements flow.Selector. A path that the inventory no longer has counts as a failed one.
@@ -73,7 +68,7 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 	}
 	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
 		return flow.Evidence{
-			IsMissing: true, HasFailed: monitor.HasFailed(now), MayBeQueued: now < s.getQueueEndTime(monitor),
+			IsMissing: true, HasFailed: monitor.HasFailed(now),
 			EarlierRoundTripTime: monitor.LastRoundTripTime(), HasAnswered: monitor.HasAnswered(now),
 		}
 	}

@@ -136,6 +136,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.expireReplacedPaths(now)
 	s.expireSilentSites()
 	s.announceCopyStates()
+	s.prober.SetMoveDuration(s.estimateMoveDuration())
 	clear(s.services)
 	if !s.isEnabled {
 		return
