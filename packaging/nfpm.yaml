@@ -18,6 +18,8 @@ depends:
 contents:
   - {src: "${BINARY_DIRECTORY}/pathmesh", dst: /usr/bin/pathmesh, expand: true}
   - {src: "${BINARY_DIRECTORY}/pathmesh-lab", dst: /usr/bin/pathmesh-lab, expand: true}
+  - {src: packaging/forwarding, dst: /usr/lib/pathmesh/forwarding, file_info: {mode: 0755}}
+  - {src: packaging/retained-guard, dst: /usr/lib/pathmesh/retained-guard, file_info: {mode: 0755}}
   - {src: packaging/pathmesh.service, dst: /usr/lib/systemd/system/pathmesh.service}
   - {src: packaging/pathmesh-guard.service, dst: /usr/lib/systemd/system/pathmesh-guard.service}
   - {src: ../pathmesh-guard.service, dst: /usr/lib/systemd/system/multi-user.target.wants/pathmesh-guard.service, type: symlink}

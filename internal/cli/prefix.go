@@ -16,7 +16,8 @@ func newPrefixCommand(options *globalOptions) *cobra.Command {
 	release := &cobra.Command{
 		Use: "release PREFIX...", Short: "Let packets for removed prefixes follow the hosts' own routes again, unencrypted",
 		Long: `Let packets for removed prefixes follow the hosts' own routes again, unencrypted.
-PREFIX also releases the removed prefixes within it. A default route, such as 0.0.0.0/0, releases only default routes.`,
+PREFIX also releases the removed prefixes within it. A default route, such as 0.0.0.0/0, releases only default routes.
+Addresses within the address space stay guarded; see 'pathmesh address-space'.`,
 		Example: "  pathmesh prefix release 10.7.0.0/24",
 		Args:    requireArguments(1, unlimitedArguments), ValidArgsFunction: entries.completeNames,
 	}

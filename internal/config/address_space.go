@@ -58,7 +58,7 @@ func validateRanges(path string, prefixes []netip.Prefix, maxCount int) error {
 	}
 	if index := slices.IndexFunc(prefixes, IsDefaultRoute); index >= 0 {
 		return yamlfile.Errorf(yamlfile.IndexPath(path, index), "%v in %s is a default route, expected a prefix of more than %d bits",
-			prefixes[index], path, maxDefaultRouteLength)
+			prefixes[index], path, MaxDefaultRouteLength)
 	}
 	return nil
 }

@@ -27,12 +27,12 @@ const (
 
 const levelRemovedPrefixes FeatureLevel = 4
 
-// maxDefaultRouteLength is the longest prefix that stands for the Internet, such as 0.0.0.0/1 or 2000::/3.
+// MaxDefaultRouteLength is the longest prefix that stands for the Internet, such as 0.0.0.0/1 or 2000::/3.
 // The largest private block, fc00::/7, is longer.
-const maxDefaultRouteLength = 6
+const MaxDefaultRouteLength = 6
 
 // IsDefaultRoute reports whether prefix stands for the Internet. It also does for the zero value.
-func IsDefaultRoute(prefix netip.Prefix) bool { return prefix.Bits() <= maxDefaultRouteLength }
+func IsDefaultRoute(prefix netip.Prefix) bool { return prefix.Bits() <= MaxDefaultRouteLength }
 
 // CoversPrefix reports whether outer contains or equals inner. A default route covers only default
 // routes, because its site passes the packets for any other prefix to the Internet, unencrypted.

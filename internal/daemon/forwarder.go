@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -29,7 +30,11 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", err)
 	}
-	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
+	observePeer, err := d.startRouteInstaller(device.Repair)
+	if err != nil {
+		return fmt.Errorf("forwarder: %w", errors.Join(err, device.Close()))
+	}
+	codec := datapath.NewCodec(d.site)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial, IsNewMesh: d.isNewMesh,

@@ -63,9 +63,16 @@ func (d *daemon) getRouteOptions() kernelroute.Options {
 	for _, route := range d.settings.Forwarder.CleartextRoutes {
 		cleartextPrefixes[route.Interface] = append(cleartextPrefixes[route.Interface], route.Prefix)
 	}
+	var lanNames []string
+	if d.settings.LANs != nil {
+		lanNames = []string{}
+	}
+	for _, lan := range d.settings.LANs {
+		lanNames = append(lanNames, lan.Interface)
+	}
 	return kernelroute.Options{
 		Site: d.site, DeviceName: d.settings.Forwarder.Device, GuardFile: d.settings.Forwarder.GuardFile, ListBindings: d.listBindings,
-		CleartextPrefixes: cleartextPrefixes,
+		LANs: lanNames, CleartextPrefixes: cleartextPrefixes,
 	}
 }
 

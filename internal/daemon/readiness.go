@@ -131,6 +131,8 @@ func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *ke
 			m.services.Reconcile(now, g)
 		})
 	}
+	m.problems.SetProblem(readiness.CauseLANSetting, delivery.SettingErr)
+	m.problems.SetProblem(readiness.CauseAddressOverlap, delivery.OverlapErr)
 	m.problems.SetProblem(readiness.CauseLANUnreachable, cmp.Or(delivery.CheckSitePrefixes(), *m.masterError.Load()))
 	// An IPv6 uplink that works without a router has its peers on its link.
 	m.problems.SetProblem(readiness.CauseAcceptRA, sysctls.CheckAcceptRA(slices.DeleteFunc(downInterfaces, func(name string) bool {

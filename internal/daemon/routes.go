@@ -13,11 +13,16 @@ import (
 
 // startRouteInstaller installs the kernel's routes, and maintains them once the tasks run.
 // It returns an observer that must receive the state of every peer.
-func (d *daemon) startRouteInstaller(repairDevice func() error) transport.PeerObserver {
-	installer := kernelroute.NewInstaller(d.getRouteOptions(), kernelroute.Handlers{
+func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerObserver, error) {
+	installer, err := kernelroute.NewInstaller(d.getRouteOptions(), kernelroute.Handlers{
 		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store,
 	}, d.genesis)
-	installer.Reconcile()
+	if err != nil {
+		return nil, err
+	}
+	d.addCleanup(installer.Close)
+	installer.GuardVersion(d.genesis)
+	d.logMigratedLANs(installer)
 	d.addTask(func(ctx context.Context) error {
 		installer.Run(ctx)
 		return nil
@@ -36,5 +41,12 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) transport.PeerOb
 			}
 		}
 		installer.SetPeerAddresses(site, addresses)
+	}, nil
+}
+
+func (d *daemon) logMigratedLANs(installer *kernelroute.Installer) {
+	if lanNames, otherNames, source := installer.GetLANs(); source == kernelroute.LANSourceMigration {
+		d.logger.Warn("the settings lack lan, so the LANs are those that the upgrade found; copy them to that setting, with any that it missed",
+			"lan", lanNames, "untrusted", otherNames)
 	}
 }

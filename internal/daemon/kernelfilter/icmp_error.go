@@ -11,7 +11,7 @@ import (
 // matchQuotedDestination returns nil for a prefix of another family. It uses no named set, because
 // nft cannot load a saved rule that looks up a raw field in one.
 func (f *family) matchQuotedDestination(prefix netip.Prefix) clause {
-	if prefix.Addr().BitLen() != 8*f.addressSize {
+	if !f.includesPrefix(prefix) {
 		return nil
 	}
 	size, mask := uint32(f.addressSize), net.CIDRMask(prefix.Bits(), 8*f.addressSize)
@@ -22,32 +22,29 @@ func (f *family) matchQuotedDestination(prefix netip.Prefix) clause {
 	}
 }
 
-// addErrorRules drops the host's ICMP errors that quote the mesh's payload, which are no underlay traffic whatever their addresses:
-// those about a packet from the mesh, and those on an uplink that are for a LAN host or quote a packet to another site.
-func (b *rulesetBuilder) addErrorRules(f *family, egress *nftables.Chain, toShared, toDefault, toLocal clause) {
-	errorChain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "errors_" + f.name})
+// addErrorRules keeps the host's ICMP errors that quote the mesh's payload off the uplinks, whatever their addresses:
+// those about a packet from the mesh, those for a LAN host, and those that quote a packet to another site.
+func (b *rulesetBuilder) addErrorRules(f *family, egress *nftables.Chain, to destinations) {
+	chain := b.addRegularChain(f, "errors")
 	for _, messageType := range f.icmpErrorTypes {
-		b.addRule(egress, f.matchICMPType(messageType), clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: errorChain.Name}})
+		b.addRule(egress, f.matchICMPType(messageType), clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
 	}
-	for _, prefix := range b.spec.OwnPrefixes {
-		b.addRule(errorChain, toShared, f.matchQuotedDestination(prefix), discardPacket)
-		b.addRule(errorChain, toDefault, f.matchQuotedDestination(prefix), discardPacket)
+	for _, toRemote := range []clause{to.shared, to.defaultRoute} {
+		if toRemote != nil { // An anonymous set must be used by exactly one rule.
+			b.addRule(chain, toRemote, b.matchQuotedMembers(f, newMembers(b.spec.OwnPrefixes)), discardPacket)
+		}
 	}
 	resumeEgress := clause{&expr.Verdict{Kind: expr.VerdictReturn}}
 	for _, address := range b.spec.UplinkAddresses {
-		b.addRule(errorChain, f.matchQuotedDestination(address), resumeEgress)
+		b.addRule(chain, f.matchQuotedDestination(address), resumeEgress)
 	}
-	uplinkChain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "uplink_errors_" + f.name})
-	for _, name := range b.spec.Uplinks {
-		b.addRule(errorChain, matchInterface(expr.MetaKeyOIFNAME, name), clause{&expr.Verdict{Kind: expr.VerdictGoto, Chain: uplinkChain.Name}})
-	}
-	b.addRule(uplinkChain, toLocal, discardPacket)
+	b.addRule(chain, to.local, discardPacket)
 	// The mesh's exit to the Internet needs its errors for path MTU discovery.
-	b.addRule(uplinkChain, f.matchAddress(f.destinationOffset, b.addSet(f, "exit", newMembers(b.spec.ExitPrefixes))), resumeEgress)
-	b.addRule(uplinkChain, b.matchQuotedRemote(f), discardPacket)
+	b.addRule(chain, f.matchAddress(f.destinationOffset, b.addSet(f, "exit", newMembers(b.spec.ExitPrefixes))), resumeEgress)
+	b.addRule(chain, b.matchQuotedRemote(f), discardPacket)
 }
 
-// matchQuotedRemote matches an error about a packet to another site. The set is anonymous, so that nft can load the saved rule.
+// matchQuotedRemote matches an error about a packet to another site.
 func (b *rulesetBuilder) matchQuotedRemote(f *family) clause {
 	members := make(map[netip.Prefix]bool, len(b.spec.Classes))
 	for prefix, class := range b.spec.Classes {
@@ -58,6 +55,11 @@ func (b *rulesetBuilder) matchQuotedRemote(f *family) clause {
 			members[prefix] = false
 		}
 	}
+	return b.matchQuotedMembers(f, members)
+}
+
+// matchQuotedMembers uses an anonymous set, so that nft can load the saved rule. It returns nil if the set would be empty.
+func (b *rulesetBuilder) matchQuotedMembers(f *family, members map[netip.Prefix]bool) clause {
 	keyType := nftables.TypeInteger
 	keyType.Bytes = uint32(f.addressSize)
 	set := b.addIntervals(f, &nftables.Set{Anonymous: true, Constant: true, KeyType: keyType}, members)

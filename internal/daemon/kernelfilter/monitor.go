@@ -65,8 +65,60 @@ func (d *lossDetector) update(now time.Time, offeredCount, passedCount uint64) b
 	return d.lostCount >= minLostCount && now.Sub(d.lossTime) < lossMemory
 }
 
-// monitor holds the detectors of one installation of the table, by the name of their first counter.
-type monitor map[string]lossDetector
+// monitor remembers the counters of the table, by the name of the first counter of each pair.
+type monitor struct {
+	detectors map[string]lossDetector // nil before the first installation
+	firewalls map[string]firewallRecord
+}
+
+// firewallRecord describes the chains of other tables at one filterPoint.
+type firewallRecord struct {
+	content digest
+	// hasPassed is set once a packet has passed since content last changed, which is when the counter exceeds initialCount.
+	hasPassed    bool
+	initialCount uint64
+}
+
+// followFirewalls forgets the packets that have passed a firewall whose rules have changed since. It must follow each change of any table.
+func (m *monitor) followFirewalls(conn *nftables.Conn) {
+	if m.firewalls == nil {
+		m.firewalls = make(map[string]firewallRecord)
+	}
+	counts, _ := readCounts(conn) // The table may not exist.
+	chains, _ := conn.ListChains()
+	for index := range families {
+		for _, point := range filterPoints {
+			offeredName, passedName := point.getCounterNames(&families[index])
+			record, content := m.firewalls[offeredName], digestChains(conn, listForeignChains(chains, &families[index], point.hook))
+			if record.hasPassed = record.hasPassed || counts[passedName] > record.initialCount; record.content != content {
+				record = firewallRecord{content: content, initialCount: counts[passedName]}
+				if m.detectors != nil {
+					m.detectors[offeredName] = lossDetector{offeredCount: counts[offeredName], passedCount: counts[passedName]}
+				}
+			}
+			m.firewalls[offeredName] = record
+		}
+	}
+}
+
+// resetCounts follows a replacement of the table.
+func (m *monitor) resetCounts() {
+	m.detectors = make(map[string]lossDetector)
+	for name, record := range m.firewalls {
+		m.firewalls[name] = firewallRecord{content: record.content, hasPassed: record.hasPassed}
+	}
+}
+
+func readCounts(conn *nftables.Conn) (map[string]uint64, error) {
+	objects, err := conn.GetObjects(ownTable)
+	counts := make(map[string]uint64)
+	for _, object := range objects {
+		if counter, ok := object.(*nftables.CounterObj); ok {
+			counts[counter.Name] = counter.Packets
+		}
+	}
+	return counts, err
+}
 
 // Status is what the table's counters show.
 type Status struct {
@@ -82,19 +134,13 @@ func (t *Table) ReadStatus(now time.Time, ipv4LANs, ipv6LANs []string) (status S
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	conn := new(nftables.Conn)
-	objects, err := conn.GetObjects(ownTable)
-	if err != nil || t.monitor == nil {
+	counts, err := readCounts(conn)
+	if err != nil || t.monitor.detectors == nil {
 		return status
 	}
-	counts := make(map[string]uint64)
-	for _, object := range objects {
-		if counter, ok := object.(*nftables.CounterObj); ok {
-			counts[counter.Name] = counter.Packets
-		}
-	}
 	isLosing := func(offeredName, passedName string) bool {
-		detector := t.monitor[offeredName]
-		defer func() { t.monitor[offeredName] = detector }()
+		detector := t.monitor.detectors[offeredName]
+		defer func() { t.monitor.detectors[offeredName] = detector }()
 		return detector.update(now, counts[offeredName], counts[passedName])
 	}
 	status.IsDiscarding = isLosing(discardedCounter, "")
@@ -118,7 +164,8 @@ func (t *Table) ReadStatus(now time.Time, ipv4LANs, ipv6LANs []string) (status S
 			suspects := slices.DeleteFunc(listForeignChains(chains, f, point.hook), func(chain *nftables.Chain) bool {
 				return !dropsByDefault(chain) && isEmptyChain(conn, chain)
 			})
-			if t.seemsToDropEverything(conn, f, point, lanNames, suspects, counts[passedName] > 0) {
+			record := t.monitor.firewalls[offeredName]
+			if t.seemsToDropEverything(conn, f, point, lanNames, suspects, record.hasPassed || counts[passedName] > record.initialCount) {
 				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, suspects...))
 			}
 		}
@@ -127,7 +174,7 @@ func (t *Table) ReadStatus(now time.Time, ipv4LANs, ipv6LANs []string) (status S
 }
 
 // seemsToDropEverything judges a firewall that is dropping packets at point. One that has passed any since it was last changed is
-// selective, which is the operator's choice. A change of iptables-legacy does not reset the counters, so its rules decide that.
+// selective, which is the operator's choice. A change of iptables-legacy is not announced, so its rules decide that.
 func (t *Table) seemsToDropEverything(
 	conn *nftables.Conn, f *family, point filterPoint, lanNames []string, suspects []*nftables.Chain, hasPassed bool,
 ) bool {
@@ -159,7 +206,8 @@ func (t *Table) newForwardError(f *family, suspects ...*nftables.Chain) error {
 func listForeignChains(chains []*nftables.Chain, f *family, hook *nftables.ChainHook) (selected []*nftables.Chain) {
 	for _, chain := range chains {
 		isOfFamily := chain.Table.Family == f.tableFamily || chain.Table.Family == nftables.TableFamilyINet
-		if isOfFamily && chain.Table.Name != ownTable.Name && chain.Hooknum != nil && *chain.Hooknum == *hook {
+		isOwn := chain.Table.Name == ownTable.Name || chain.Table.Name == lockedTable.Name
+		if isOfFamily && !isOwn && chain.Hooknum != nil && *chain.Hooknum == *hook {
 			selected = append(selected, chain)
 		}
 	}

@@ -21,13 +21,14 @@ type family struct {
 	addressSize, sourceOffset, destinationOffset int
 	icmpProtocol, echoReplyType                  byte
 	icmpErrorTypes                               []byte // of the messages that quote a packet after icmpHeaderSize bytes
+	neighborDiscoveryTypes                       []byte
 }
 
 const icmpHeaderSize = 8
 
 var families = [...]family{
-	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}},
-	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}},
+	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}, nil},
+	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}, []byte{135, 136}},
 }
 
 // The priorities of the base chains. Source NAT happens at 100, whatever the priority of its chain.
@@ -49,9 +50,11 @@ type clause = []expr.Any
 var (
 	acceptPacket  = clause{&expr.Verdict{Kind: expr.VerdictAccept}}
 	discardPacket = clause{&expr.Verdict{Kind: expr.VerdictDrop}}
-	// matchOwnSource is "fib saddr . oif type local". Unlike Spec.UplinkSubnets, it follows a new lease while no gateway runs.
-	matchOwnSource = matchValue(&expr.Fib{Register: register, FlagSADDR: true, FlagOIF: true, ResultADDRTYPE: true},
-		binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL))
+	// matchForeignSource is "fib saddr . oif type != local". Unlike Spec.UplinkAddresses, it follows a new lease while no gateway runs.
+	matchForeignSource = clause{
+		&expr.Fib{Register: register, FlagSADDR: true, FlagOIF: true, ResultADDRTYPE: true},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL)},
+	}
 )
 
 func matchValue(load expr.Any, value []byte) clause {
@@ -80,6 +83,10 @@ func matchUDPSourcePort(port uint16) clause {
 	return matchPort(unix.IPPROTO_UDP, sourcePortOffset, port)
 }
 
+func (f *family) includesPrefix(prefix netip.Prefix) bool {
+	return prefix.Addr().BitLen() == 8*f.addressSize
+}
+
 func (f *family) matchVersion() clause { return matchMeta(expr.MetaKeyNFPROTO, byte(f.tableFamily)) }
 
 // matchAddress returns nil, which no packet matches, if set is nil.
@@ -103,28 +110,46 @@ func countPacket(counterName string) clause {
 
 // rulesetBuilder queues the content of the table. The connection returns any error when it sends the batch.
 type rulesetBuilder struct {
-	conn *nftables.Conn
-	spec Spec
+	conn  *nftables.Conn
+	table *nftables.Table
+	spec  Spec
 
-	toDevice                                                         clause
-	forwardFirst, forwardLast, egress, afterNAT                      *nftables.Chain
-	forwardSecond, preroutingFirst, preroutingLast, postroutingFirst *nftables.Chain // only count
+	toDevice, fromDevice clause
+	forward, egress      *nftables.Chain
+	// These only count, and are nil in lockedTable.
+	forwardSecond, forwardLast, preroutingFirst, preroutingLast, postroutingFirst, afterNAT *nftables.Chain
 }
 
-func addRuleset(conn *nftables.Conn, spec Spec) {
-	b := rulesetBuilder{conn: conn, spec: spec, toDevice: matchInterface(expr.MetaKeyOIFNAME, spec.DeviceName)}
-	b.forwardFirst = b.addChain("forward_first", nftables.ChainHookForward, priorityFirst)
-	b.forwardSecond = b.addChain("forward_second", nftables.ChainHookForward, priorityFirst+1) // follows the drops of this table
-	b.forwardLast = b.addChain("forward_last", nftables.ChainHookForward, priorityLast)
+func addRuleset(conn *nftables.Conn, table *nftables.Table, spec Spec) {
+	b := rulesetBuilder{
+		conn: conn, table: table, spec: spec,
+		toDevice: matchInterface(expr.MetaKeyOIFNAME, spec.DeviceName), fromDevice: matchInterface(expr.MetaKeyIIFNAME, spec.DeviceName),
+	}
 	b.egress = b.addChain("egress", nftables.ChainHookPostrouting, priorityBeforeSourceNAT)
-	b.afterNAT = b.addChain("after_nat", nftables.ChainHookPostrouting, priorityLast)
-	b.preroutingFirst = b.addChain("prerouting_first", nftables.ChainHookPrerouting, priorityFirst)
-	b.preroutingLast = b.addChain("prerouting_last", nftables.ChainHookPrerouting, priorityLast)
-	b.postroutingFirst = b.addChain("postrouting_first", nftables.ChainHookPostrouting, priorityFirst)
-	b.addCounter(discardedCounter)
+	if b.hasCounters() {
+		b.forward = b.addChain("forward_first", nftables.ChainHookForward, priorityFirst)
+		b.forwardSecond = b.addChain("forward_second", nftables.ChainHookForward, priorityFirst+1) // follows the drops of this table
+		b.forwardLast = b.addChain("forward_last", nftables.ChainHookForward, priorityLast)
+		b.afterNAT = b.addChain("after_nat", nftables.ChainHookPostrouting, priorityLast)
+		b.preroutingFirst = b.addChain("prerouting_first", nftables.ChainHookPrerouting, priorityFirst)
+		b.preroutingLast = b.addChain("prerouting_last", nftables.ChainHookPrerouting, priorityLast)
+		b.postroutingFirst = b.addChain("postrouting_first", nftables.ChainHookPostrouting, priorityFirst)
+		b.addCounter(discardedCounter)
+	} else {
+		b.forward = b.addChain("forward", nftables.ChainHookForward, priorityFirst+1) // leaves the drops to the table that counts them
+	}
 	for index := range families {
 		b.addFamily(&families[index])
 	}
+}
+
+func (b *rulesetBuilder) hasCounters() bool { return b.table == ownTable }
+
+// destinations holds the matches of one family for each Class. A match is nil if the class has no address.
+type destinations struct{ local, exclusive, shared, defaultRoute clause }
+
+func (d destinations) listAll() []clause {
+	return []clause{d.local, d.exclusive, d.shared, d.defaultRoute}
 }
 
 func (b *rulesetBuilder) addFamily(f *family) {
@@ -135,63 +160,107 @@ func (b *rulesetBuilder) addFamily(f *family) {
 		}
 		return f.matchAddress(f.destinationOffset, b.addSet(f, name, members))
 	}
-	toExclusive, toShared := matchClass("exclusive", ClassExclusive), matchClass("shared", ClassShared)
-	toDefault, toLocal := matchClass("default", ClassDefault), matchClass("local", ClassLocal)
+	to := destinations{
+		local: matchClass("local", ClassLocal), exclusive: matchClass("exclusive", ClassExclusive),
+		shared: matchClass("shared", ClassShared), defaultRoute: matchClass("default", ClassDefault),
+	}
 	fromOwn := f.matchAddress(f.sourceOffset, b.addSet(f, "own", newMembers(b.spec.OwnPrefixes)))
-	subnets := b.addSet(f, "uplink_subnets", newMembers(b.spec.UplinkSubnets))
-	if toExclusive == nil && toShared == nil && toDefault == nil && toLocal == nil && fromOwn == nil {
+	if fromOwn == nil && !slices.ContainsFunc(to.listAll(), func(match clause) bool { return match != nil }) {
 		return
 	}
-	b.addCheckpoint(f, checkpointToMesh, b.forwardFirst, b.forwardLast, b.toDevice)
-	b.addCheckpoint(f, checkpointFromMesh, b.forwardSecond, b.forwardLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
-	b.addCheckpoint(f, checkpointPrerouting, b.preroutingFirst, b.preroutingLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
+	if b.hasCounters() {
+		b.addCheckpoints(f)
+	}
+	// Only the first chain can tell forwarded packets, which have no exemption. Every packet then passes the second.
+	forward, egress := b.addFamilyChain(f, b.forward), b.addFamilyChain(f, b.egress)
+	b.addRule(forward, b.toDevice, b.addMeshEntryChain(f, fromOwn))
+	b.addRule(egress, b.toDevice, acceptPacket)
+	b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, "lo"), acceptPacket)
+	b.addCleartextRules(f, forward, egress)
+	discardForwarded := b.addDiscardChain(f)
+	for _, toGuarded := range to.listAll() {
+		b.addRule(forward, toGuarded, discardForwarded)
+	}
+	b.addUplinkRules(f, egress, to, fromOwn)
+}
+
+// addMeshEntryChain returns the statement that keeps the packets from the uplinks out of the mesh.
+// A site with a default route accepts those of the Internet.
+func (b *rulesetBuilder) addMeshEntryChain(f *family, fromOwn clause) clause {
+	chain := b.addRegularChain(f, "to_mesh")
+	for _, name := range slices.Concat(b.spec.LANs, slices.Sorted(maps.Keys(b.spec.Exceptions))) {
+		b.addRule(chain, matchInterface(expr.MetaKeyIIFNAME, name), acceptPacket)
+	}
+	if slices.ContainsFunc(b.spec.ExitPrefixes, f.includesPrefix) {
+		b.addRule(chain, fromOwn, discardPacket)
+	} else {
+		b.addRule(chain, discardPacket)
+	}
+	return goToChain(chain)
+}
+
+// addCleartextRules accepts the packets that leave by a LAN or by a cleartext route.
+func (b *rulesetBuilder) addCleartextRules(f *family, chains ...*nftables.Chain) {
+	var matches []clause
+	for _, name := range b.spec.LANs {
+		matches = append(matches, matchInterface(expr.MetaKeyOIFNAME, name))
+	}
+	for index, name := range slices.Sorted(maps.Keys(b.spec.Exceptions)) {
+		if set := b.addSet(f, fmt.Sprint("exceptions_", index), b.spec.listExceptionMembers(name)); set != nil {
+			matches = append(matches, slices.Concat(matchInterface(expr.MetaKeyOIFNAME, name), f.matchAddress(f.destinationOffset, set)))
+		}
+	}
+	for _, chain := range chains {
+		for _, match := range matches {
+			b.addRule(chain, match, acceptPacket)
+		}
+	}
+}
+
+// addUplinkRules judges the host's own packets that leave by an uplink.
+func (b *rulesetBuilder) addUplinkRules(f *family, egress *nftables.Chain, to destinations, fromOwn clause) {
+	b.addRule(egress, to.exclusive, discardPacket)
+	for _, port := range b.spec.TunnelPorts {
+		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
+	}
+	b.addErrorRules(f, egress, to)
+	for _, messageType := range f.neighborDiscoveryTypes {
+		b.addRule(egress, f.matchICMPType(messageType), acceptPacket)
+	}
+	// A packet from an address of the site is no underlay traffic, even for an uplink's subnet, unless an uplink has that address.
+	siteMembers := newMembers(b.spec.OwnPrefixes)
+	for _, address := range b.spec.UplinkAddresses {
+		siteMembers[address] = false
+	}
+	fromSite := f.matchAddress(f.sourceOffset, b.addSet(f, "site", siteMembers))
+	for _, toGuarded := range to.listAll() {
+		b.addRule(egress, fromSite, toGuarded, matchForeignSource, discardPacket)
+	}
+	b.addRule(egress, f.matchAddress(f.destinationOffset, b.addSet(f, "uplink_neighbors", newMembers(b.spec.UplinkNeighbors))), acceptPacket)
+	b.addSharedRules(f, egress, to, fromOwn, f.matchAddress(f.sourceOffset, b.addSet(f, "uplink_subnets", newMembers(b.spec.UplinkSubnets))))
+}
+
+// addDiscardChain returns the statement that drops a forwarded packet and increments discardedCounter.
+func (b *rulesetBuilder) addDiscardChain(f *family) clause {
+	if !b.hasCounters() {
+		return discardPacket
+	}
+	chain := b.addRegularChain(f, "discard")
+	b.addRule(chain, f.matchAddress(f.destinationOffset, b.addSet(f, "diverted", newMembers(b.spec.DivertedPrefixes))), discardPacket)
+	b.addRule(chain, countPacket(discardedCounter), discardPacket)
+	return goToChain(chain)
+}
+
+func (b *rulesetBuilder) addCheckpoints(f *family) {
+	b.addCheckpoint(f, checkpointToMesh, b.forwardSecond, b.forwardLast, b.toDevice)
+	b.addCheckpoint(f, checkpointFromMesh, b.forwardSecond, b.forwardLast, b.fromDevice)
+	b.addCheckpoint(f, checkpointPrerouting, b.preroutingFirst, b.preroutingLast, b.fromDevice)
 	b.addCheckpoint(f, checkpointPostrouting, b.postroutingFirst, b.afterNAT, b.toDevice)
 	lanMembers := newMembers(b.spec.OwnPrefixes)
 	for _, address := range b.spec.HostAddresses {
 		lanMembers[address] = false
 	}
 	b.addCheckpoint(f, checkpointSourceNAT, b.egress, b.afterNAT, b.toDevice, f.matchAddress(f.sourceOffset, b.addSet(f, "lan", lanMembers)))
-	discardForwarded := b.addDiscardChain(f)
-
-	// Only the first chain can tell forwarded packets, which have no exemption. Every packet then passes the second.
-	forward, egress := b.addFamilyChain(f, b.forwardFirst), b.addFamilyChain(f, b.egress)
-	b.addRule(forward, b.toDevice, acceptPacket)
-	b.addRule(egress, b.toDevice, acceptPacket)
-	for index, name := range slices.Sorted(maps.Keys(b.spec.Exceptions)) {
-		toException := f.matchAddress(f.destinationOffset, b.addSet(f, fmt.Sprint("exceptions_", index), b.spec.listExceptionMembers(name)))
-		b.addRule(forward, matchInterface(expr.MetaKeyOIFNAME, name), toException, acceptPacket)
-		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toException, acceptPacket)
-	}
-	b.addRule(forward, toDefault, discardForwarded)
-	b.addRule(forward, toExclusive, discardForwarded)
-
-	b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, "lo"), acceptPacket)
-	b.addRule(egress, toExclusive, discardPacket)
-	b.addErrorRules(f, egress, toShared, toDefault, toLocal)
-	for _, port := range b.spec.TunnelPorts {
-		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
-	}
-	b.addRule(egress, f.matchAddress(f.destinationOffset, subnets), acceptPacket)
-	b.addRule(egress, f.matchAddress(f.destinationOffset, b.addSet(f, "ambiguous_subnets", newMembers(b.spec.AmbiguousSubnets))), acceptPacket)
-	b.addSharedRules(f, egress, toShared, toLocal, fromOwn, f.matchAddress(f.sourceOffset, subnets))
-	b.addRule(egress, f.matchAddress(f.sourceOffset, subnets), acceptPacket)
-	b.addRule(egress, toDefault, fromOwn, discardPacket)
-	b.addRule(egress, matchOwnSource, acceptPacket)
-
-	b.addRule(forward, toShared, discardForwarded)
-	b.addRule(egress, toShared, discardPacket)
-	for _, name := range b.spec.Uplinks {
-		b.addRule(forward, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, discardForwarded)
-		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, discardPacket)
-	}
-}
-
-// addDiscardChain returns the statement that drops a forwarded packet and increments discardedCounter.
-func (b *rulesetBuilder) addDiscardChain(f *family) clause {
-	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "discard_" + f.name})
-	b.addRule(chain, f.matchAddress(f.destinationOffset, b.addSet(f, "diverted", newMembers(b.spec.DivertedPrefixes))), discardPacket)
-	b.addRule(chain, countPacket(discardedCounter), discardPacket)
-	return clause{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain.Name}}
 }
 
 // addCheckpoint counts the packets with matches in two chains, between which other tables can drop or change them.
@@ -203,25 +272,33 @@ func (b *rulesetBuilder) addCheckpoint(f *family, point checkpoint, before, afte
 
 // addCounter returns the statement that increments the new counter.
 func (b *rulesetBuilder) addCounter(name string) clause {
-	b.conn.AddObj(&nftables.CounterObj{Table: ownTable, Name: name})
+	b.conn.AddObj(&nftables.CounterObj{Table: b.table, Name: name})
 	return countPacket(name)
 }
 
 func (b *rulesetBuilder) addChain(name string, hook *nftables.ChainHook, priority nftables.ChainPriority) *nftables.Chain {
-	return b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority})
+	return b.conn.AddChain(&nftables.Chain{Table: b.table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority})
 }
 
 // addFamilyChain returns a chain in which the packets of family f continue.
 func (b *rulesetBuilder) addFamilyChain(f *family, base *nftables.Chain) *nftables.Chain {
-	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: base.Name + "_" + f.name})
-	b.addRule(base, f.matchVersion(), clause{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain.Name}})
+	chain := b.addRegularChain(f, base.Name)
+	b.addRule(base, f.matchVersion(), goToChain(chain))
 	return chain
+}
+
+func (b *rulesetBuilder) addRegularChain(f *family, name string) *nftables.Chain {
+	return b.conn.AddChain(&nftables.Chain{Table: b.table, Name: name + "_" + f.name})
+}
+
+func goToChain(chain *nftables.Chain) clause {
+	return clause{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain.Name}}
 }
 
 // addRule omits a rule that has a nil clause.
 func (b *rulesetBuilder) addRule(chain *nftables.Chain, clauses ...clause) {
 	if !slices.ContainsFunc(clauses, func(c clause) bool { return c == nil }) {
-		b.conn.AddRule(&nftables.Rule{Table: ownTable, Chain: chain, Exprs: slices.Concat(clauses...)})
+		b.conn.AddRule(&nftables.Rule{Table: b.table, Chain: chain, Exprs: slices.Concat(clauses...)})
 	}
 }
 
@@ -247,7 +324,7 @@ func (b *rulesetBuilder) addIntervals(f *family, set *nftables.Set, members map[
 	if len(elements) == 0 {
 		return nil
 	}
-	set.Table, set.Interval = ownTable, true
+	set.Table, set.Interval = b.table, true
 	_ = b.conn.AddSet(set, elements)
 	return set
 }

@@ -24,36 +24,28 @@ var matchTCPContinuation = append(matchMeta(expr.MetaKeyL4PROTO, unix.IPPROTO_TC
 	&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 1, Mask: []byte{tcpFlagSYN | tcpFlagACK}, Xor: []byte{0}},
 	&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: []byte{tcpFlagSYN}})
 
-// addSharedRules drops the host's packets to a shared prefix, and those to a local one by an uplink. Where the prefix contains underlay
-// addresses, it passes those to an endpoint, DHCP, DNS to a carrier's resolver, and replies.
-// An uplink's address as the source shows nothing here: a rule that diverts a packet of the mesh also selects that address.
-func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, toShared, toLocal, fromOwn, fromUplink clause) {
+// addSharedRules drops the host's packets to a shared or a local prefix. Where the prefix may contain underlay
+// addresses, it passes those to an endpoint, DHCP, DNS to a carrier's resolver, and replies, if they come from an uplink's address.
+// That source alone shows nothing here: a rule that diverts a packet of the mesh also selects that address.
+func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, to destinations, fromOwn, fromUplink clause) {
 	toSharedLocal := f.matchAddress(f.destinationOffset, b.addSet(f, "shared_local", newMembers(b.spec.SharedLocalPrefixes)))
 	requests, replies := b.listUnderlayRequests(f), f.listReplies()
-	resumeEgress := clause{&expr.Verdict{Kind: expr.VerdictReturn}}
-	if toShared != nil {
-		chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "to_shared_" + f.name})
-		b.addRule(egress, toShared, clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
-		for _, request := range requests {
-			b.addRule(chain, request, resumeEgress)
-		}
-		b.addRule(chain, fromOwn, discardPacket) // Such a reply answers a packet from the mesh.
-		for _, reply := range replies {
-			b.addRule(chain, reply, resumeEgress)
-		}
-		b.addRule(chain, discardPacket)
-	}
-	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "to_local_" + f.name})
-	for _, name := range b.spec.Uplinks {
-		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
-	}
+	shared, local, underlay := b.addRegularChain(f, "to_shared"), b.addRegularChain(f, "to_local"), b.addRegularChain(f, "underlay")
+	b.addRule(egress, to.shared, goToChain(shared))
+	b.addRule(egress, to.local, goToChain(local))
 	for _, request := range requests {
-		b.addRule(chain, toSharedLocal, request, resumeEgress)
+		b.addRule(shared, request, goToChain(underlay))
+		b.addRule(local, toSharedLocal, request, goToChain(underlay))
 	}
+	b.addRule(shared, fromOwn, discardPacket) // Such a reply answers a packet from the mesh.
 	for _, reply := range replies {
-		b.addRule(chain, toSharedLocal, fromUplink, reply, resumeEgress)
+		b.addRule(shared, reply, goToChain(underlay))
+		b.addRule(local, toSharedLocal, reply, goToChain(underlay))
 	}
-	b.addRule(chain, discardPacket)
+	b.addRule(shared, discardPacket)
+	b.addRule(local, discardPacket)
+	b.addRule(underlay, fromUplink, acceptPacket)
+	b.addRule(underlay, matchForeignSource, discardPacket)
 }
 
 // listUnderlayRequests may return nil clauses.

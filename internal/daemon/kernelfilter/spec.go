@@ -5,7 +5,8 @@
 //
 //	spec.go     what the table must enforce, and its address ranges
 //	ruleset.go  a Spec as sets, chains and rules
-//	table.go    installs and removes the table
+//	table.go    installs and removes the table, and a copy that other programs cannot change
+//	digest.go   tells whether another program has changed a table
 //	monitor.go  reads its counters, which show what the host's own firewall does to the mesh's packets
 //
 // firewall_rules.go and legacy_table.go read that firewall's rules where the counters do not suffice.
@@ -19,38 +20,38 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-// Class says by which interfaces the packets for a prefix may leave the host.
+// Class says which packets for a prefix may leave by an uplink, which is any interface but lo, the device and Spec.LANs.
 type Class uint8
 
 // The classes. Underlay traffic is the host's own, if it comes from a tunnel port or an uplink's subnet, or goes to such a subnet.
 const (
-	ClassUnrestricted Class = iota // any
-	ClassLocal                     // any but an uplink, except for the underlay traffic of addSharedRules
-	ClassExclusive                 // only the device
-	ClassShared                    // only the device, except for the underlay traffic of addSharedRules
-	ClassDefault                   // only the device, except for underlay traffic and the host's packets whose source is not in Spec.OwnPrefixes
+	ClassUnrestricted Class = iota // all
+	ClassLocal                     // none, except for the underlay traffic of addSharedRules within Spec.SharedLocalPrefixes
+	ClassExclusive                 // none
+	ClassShared                    // the underlay traffic of addSharedRules
+	ClassDefault                   // underlay traffic, and the host's packets whose source is not in Spec.OwnPrefixes
 )
 
 // Spec determines the content of the table.
 type Spec struct {
 	DeviceName string
+	// LANs names the interfaces by which any packet may leave, and whose packets may enter the mesh.
+	LANs []string
 	// Classes applies by longest match. An address without a match is unrestricted.
 	Classes map[netip.Prefix]Class
 	// Exceptions lists, by interface name, the prefixes that may leave by that interface whatever their class.
-	// An exception does not extend to a longer prefix of Classes.
+	// The packets from such an interface may enter the mesh. An exception does not extend to a longer prefix of Classes.
 	Exceptions      map[string][]netip.Prefix
 	OwnPrefixes     []netip.Prefix // of the site and its services
-	Uplinks         []string       // interface names
 	ExitPrefixes    []netip.Prefix // the default routes that OwnPrefixes omits
 	UplinkAddresses []netip.Prefix // each as a prefix
 	UplinkSubnets   []netip.Prefix
+	UplinkNeighbors []netip.Prefix // UplinkSubnets without the parts that the mesh has too
 	TunnelPorts     []uint16
 	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared or SharedLocalPrefixes
 	SharedResolvers []netip.Prefix // the addresses within those that may get DNS queries by an uplink
 	// SharedLocalPrefixes are those of ClassLocal that contain underlay addresses.
 	SharedLocalPrefixes []netip.Prefix
-	// AmbiguousSubnets count as UplinkSubnets for a packet's destination, but not for its source.
-	AmbiguousSubnets []netip.Prefix
 	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.
 	HostAddresses []netip.Prefix
 	// DivertedPrefixes are those that the main table sends to an uplink, so their discarded packets show no rule at fault.

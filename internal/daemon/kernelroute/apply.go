@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -22,18 +21,18 @@ func getRouteKey(route rtnl.Route) routeKey {
 	return routeKey{table: route.Table, metric: route.Metric, prefix: route.Prefix}
 }
 
-// kernelState is a set of rules and routes with routeProtocol.
+// kernelState is a set of rules, and of routes in ownTables, with routeProtocol.
 type kernelState struct {
 	rules  []rtnl.Rule
 	routes []rtnl.Route
 }
 
-func readKernelState(conn *rtnl.Conn, host *hostState) (kernelState, error) {
+func readKernelState(conn *rtnl.Conn) (kernelState, error) {
 	rules, err := conn.ListRules(routeProtocol)
 	if err != nil {
 		return kernelState{}, err
 	}
-	state := kernelState{rules: rules, routes: slices.Clone(host.installedRoutes)}
+	state := kernelState{rules: rules}
 	for _, table := range ownTables {
 		routes, err := conn.ListRoutes(table)
 		if err != nil {
@@ -44,14 +43,16 @@ func readKernelState(conn *rtnl.Conn, host *hostState) (kernelState, error) {
 	return state, nil
 }
 
-// listRemotePrefixes returns the prefixes that s treats as remote. An earlier release has them only in the main table.
-func (s kernelState) listRemotePrefixes() (prefixes []netip.Prefix) {
+// listGuardedPrefixes returns the prefixes whose packets s discards.
+func (s kernelState) listGuardedPrefixes() (addressSpace, remote []netip.Prefix) {
 	for _, route := range s.routes {
-		if route.Type == rtnl.RouteBlackhole || route.Table == rtnl.MainTable {
-			prefixes = append(prefixes, route.Prefix)
+		if route.Type == rtnl.RouteBlackhole && route.Metric == spaceDiscardMetric {
+			addressSpace = append(addressSpace, route.Prefix)
+		} else if route.Type == rtnl.RouteBlackhole {
+			remote = append(remote, route.Prefix)
 		}
 	}
-	return config.SortPrefixes(prefixes)
+	return addressSpace, remote
 }
 
 // applyState changes the kernel from installed to expected. It continues after a failure and returns the first error.
@@ -101,14 +102,9 @@ func (c *kernelChange) addRoutes(routes []rtnl.Route, types ...rtnl.RouteType) {
 		if !slices.Contains(types, route.Type) {
 			continue
 		}
-		installed, isInstalled := c.obsoleteRoutes[getRouteKey(route)]
+		installed := c.obsoleteRoutes[getRouteKey(route)]
 		delete(c.obsoleteRoutes, getRouteKey(route))
-		if route.Table == rtnl.MainTable && !isInstalled {
-			// Another program's route with the same prefix and metric stays. Packets follow the other tables in any case.
-			if err := c.conn.AddRoute(route); !errors.Is(err, unix.EEXIST) {
-				c.recordAddition(rtnl.GetFamily(route.Prefix), err)
-			}
-		} else if !installed.Equal(route) {
+		if !installed.Equal(route) {
 			c.recordAddition(rtnl.GetFamily(route.Prefix), c.conn.ReplaceRoute(route))
 		}
 	}

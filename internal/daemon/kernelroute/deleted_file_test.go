@@ -14,7 +14,7 @@ func TestDeletedGuardFileIsWrittenAgain(t *testing.T) {
 	if err := os.Remove(options.GuardFile); err != nil {
 		t.Fatal(err)
 	}
-	if installer.CheckHost(new(Delivery)); len(installer.signal) == 0 {
+	if installer.CheckHost(new(Delivery)); len(installer.hostChanges) == 0 {
 		t.Error("CheckHost requested no pass")
 	}
 	installer.Reconcile()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
@@ -19,7 +20,8 @@ type Delivery struct {
 	isForwarded map[netip.Prefix]bool
 	// diverted is a part of a LAN's subnet that a carrier's route takes, or invalid.
 	diverted netip.Prefix
-	roleErr  error // see checkInterfaceRoles
+	// SettingErr says what is wrong with the setting lan, and OverlapErr which subnet of a carrier the mesh has too.
+	SettingErr, OverlapErr error
 	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
 	ForwardingInterfaces map[rtnl.Family][]string
 	// lanNames lists, by family, the interfaces by which the site's packets arrive and leave.
@@ -45,12 +47,9 @@ func (d *Delivery) CheckPrefix(prefix netip.Prefix, faults ForwardingFaults) err
 	return nil
 }
 
-// CheckSitePrefixes returns an error if an interface may be a LAN or an uplink, if a carrier diverts the LAN's packets,
+// CheckSitePrefixes returns an error if a carrier diverts the LAN's packets,
 // or if the site has prefixes and none is routable. One alone may be a reserve or a summary.
 func (d *Delivery) CheckSitePrefixes() error {
-	if d.roleErr != nil {
-		return d.roleErr
-	}
 	if d.diverted.IsValid() {
 		return fmt.Errorf("a route through an uplink takes %v from the LAN, so its packets are discarded; filter that route", d.diverted)
 	}
@@ -58,17 +57,17 @@ func (d *Delivery) CheckSitePrefixes() error {
 	if len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return d.isRoutable[prefix] }) {
 		return nil
 	}
-	return fmt.Errorf("no working route to the site's prefix %v; the LAN is down, or needs a route for that prefix; "+
+	return fmt.Errorf("no working route to the site's prefix %v; the LAN is down, is missing from the setting lan, "+
+		"or needs a route for that prefix; "+
 		"one through an uplink needs forwarder.cleartext_routes", prefixes[0])
 }
 
-func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
+func (h *hostState) describeDelivery(active *config.Config, inventory Inventory) *Delivery {
 	delivery := &Delivery{
 		inventory: inventory, ForwardingInterfaces: make(map[rtnl.Family][]string), lanNames: make(map[rtnl.Family][]string),
 		isRoutable: make(map[netip.Prefix]bool), isForwarded: make(map[netip.Prefix]bool),
 	}
 	own := newPrefixSet(inventory.listOwnPrefixes())
-	delivery.roleErr = h.checkInterfaceRoles(own)
 	for _, prefix := range inventory.listOwnPrefixes() {
 		delivery.isRoutable[prefix] = false
 		if route, ok := h.findCoveringRoute(prefix, own); ok {
@@ -100,35 +99,52 @@ func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
 	}
 	for family, names := range delivery.ForwardingInterfaces {
 		slices.Sort(names)
-		delivery.lanNames[family] = h.listInterfacesOnSameSubnets(names)
+		delivery.lanNames[family] = slices.Concat(names, h.lanNames)
 		delivery.ForwardingInterfaces[family] = append(names, h.deviceName)
 	}
+	delivery.SettingErr = h.checkLANSetting(delivery)
+	_, delivery.OverlapErr = h.describeUnderlay(active, inventory)
 	delivery.UplinksWithoutIPv6Router = h.listUplinksWithoutIPv6Router()
 	return delivery
 }
 
-// listInterfacesOnSameSubnets returns names, and the interfaces with an address in one of their subnets, such as that of a VRRP address.
-func (h *hostState) listInterfacesOnSameSubnets(names []string) (related []string) {
-	var subnets []netip.Prefix
-	for _, link := range h.links {
-		if slices.Contains(names, link.Name) {
-			subnets = append(subnets, link.Addresses...)
+// checkLANSetting takes a delivery whose isRoutable is complete.
+func (h *hostState) checkLANSetting(delivery *Delivery) error {
+	ownPrefixes := delivery.inventory.listOwnPrefixes()
+	if (h.lanSource == LANSourceNone || h.lanSource == LANSourcePending) && len(ownPrefixes) > 0 {
+		return fmt.Errorf("the settings lack lan, so no packet is forwarded; list the interfaces that lead to the site, "+
+			"as in 'lan: [{interface: NAME}]'; the host has %s", h.formatUplinks())
+	}
+	if len(h.boundLANNames) > 0 {
+		return fmt.Errorf("interface %s is in lan, but has the address of an uplink, so no decrypted packet leaves by it; "+
+			"if it is both, list it in forwarder.cleartext_routes instead", h.boundLANNames[0])
+	}
+	for link, address := range h.iterateUplinkAddresses() {
+		for _, prefix := range ownPrefixes {
+			if !delivery.isRoutable[prefix] && !config.IsDefaultRoute(prefix) && prefix.Contains(address.Addr()) && !h.isBound(link) {
+				return fmt.Errorf("interface %s has an address of the site's prefix %v, but is not in lan, so no packet is forwarded by it", link.Name, prefix)
+			}
 		}
 	}
-	isOnSubnet := func(address netip.Prefix) bool {
-		return address.Addr().IsGlobalUnicast() && slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(address.Addr()) })
-	}
+	return nil
+}
+
+// formatUplinks names each interface that is no LAN, with its first address.
+func (h *hostState) formatUplinks() string {
+	var descriptions []string
 	for _, link := range h.links {
-		if slices.Contains(names, link.Name) || !link.IsLoopback && slices.ContainsFunc(link.Addresses, isOnSubnet) {
-			related = append(related, link.Name)
+		if h.isUplink(link.Index) && len(link.Addresses) > 0 {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%v)", link.Name, link.Addresses[0]))
+		} else if h.isUplink(link.Index) {
+			descriptions = append(descriptions, link.Name)
 		}
 	}
-	return related
+	return strings.Join(descriptions, ", ")
 }
 
 func (h *hostState) isWithinLAN(prefix netip.Prefix) bool {
 	return slices.ContainsFunc(h.links, func(link uplink.Link) bool {
-		return !h.isUplink[link.Index] &&
+		return !h.isUplink(link.Index) &&
 			slices.ContainsFunc(link.Addresses, func(address netip.Prefix) bool { return config.CoversPrefix(address.Masked(), prefix) })
 	})
 }
@@ -153,7 +169,7 @@ func (d *Delivery) addRoute(host *hostState, prefix netip.Prefix, route rtnl.Rou
 func (h *hostState) listUplinksWithoutIPv6Router() (names []string) {
 	for _, binding := range h.bindings {
 		link, ok := binding.SelectLink(h.links)
-		if ok && link.IsUp && binding.Address.Addr().Is6() && !h.hasIPv6Router[link.Index] {
+		if ok && link.IsUp && binding.Address.Addr().Is6() && !slices.ContainsFunc(h.routers[link.Index], netip.Addr.Is6) {
 			names = append(names, link.Name)
 		}
 	}

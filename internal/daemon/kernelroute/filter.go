@@ -20,13 +20,17 @@ var linkScopePrefixes = []netip.Prefix{
 // newFilterSpec returns the filter that drops what the rules and routes of g would not have sent.
 func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 	spec := kernelfilter.Spec{
-		DeviceName: host.deviceName, Classes: make(map[netip.Prefix]kernelfilter.Class), Exceptions: make(map[string][]netip.Prefix),
-		OwnPrefixes: slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute),
-		Uplinks:     g.Underlay.Interfaces, UplinkSubnets: g.Underlay.Subnets, TunnelPorts: g.Underlay.TunnelPorts, SharedEndpoints: g.SharedEndpoints,
-		SharedResolvers: g.SharedResolvers, AmbiguousSubnets: g.Underlay.AmbiguousSubnets, SharedLocalPrefixes: g.SharedLocal,
+		DeviceName: host.deviceName, LANs: g.LANInterfaces, Classes: make(map[netip.Prefix]kernelfilter.Class),
+		Exceptions: make(map[string][]netip.Prefix), OwnPrefixes: slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute),
+		UplinkSubnets: g.Underlay.Subnets, UplinkNeighbors: g.Underlay.listNeighbors(), TunnelPorts: g.Underlay.TunnelPorts,
+		SharedEndpoints: g.SharedEndpoints, SharedLocalPrefixes: g.SharedLocal,
+		SharedResolvers: slices.Concat(g.SharedResolvers, g.SpaceResolvers, g.Underlay.OverlappedRouters),
 	}
 	for _, prefix := range slices.Concat(linkScopePrefixes, g.Inventory.listOwnPrefixes()) {
 		spec.Classes[prefix] = kernelfilter.ClassUnrestricted
+	}
+	for _, prefix := range spec.OwnPrefixes {
+		spec.Classes[prefix] = kernelfilter.ClassLocal
 	}
 	spec.ExitPrefixes = slices.DeleteFunc(g.Inventory.listOwnPrefixes(), func(prefix netip.Prefix) bool { return !config.IsDefaultRoute(prefix) })
 	for _, address := range host.listUplinkAddresses() {
@@ -40,14 +44,6 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 	}
 	for name, prefixes := range host.cleartextPrefixes {
 		spec.Exceptions[name] = g.Inventory.intersectOwnPrefixes(prefixes)
-	}
-	for _, local := range g.Local {
-		if local.Interfaces == nil {
-			spec.Classes[local.Prefix] = kernelfilter.ClassLocal
-		}
-		for _, name := range local.Interfaces {
-			spec.Exceptions[name] = append(spec.Exceptions[name], local.Prefix)
-		}
 	}
 	spec.HostAddresses, spec.DivertedPrefixes = host.listAddressesWithin(newPrefixSet(spec.OwnPrefixes)), g.listDivertedPrefixes(host)
 	return spec
@@ -64,11 +60,15 @@ func (h *hostState) listAddressesWithin(prefixes prefixSet) (addresses []netip.P
 	return config.SortPrefixes(addresses)
 }
 
-// listDivertedPrefixes returns the parts of g.Local that have a route through an uplink.
-func (g *Guard) listDivertedPrefixes(host *hostState) (diverted []netip.Prefix) {
+// listDivertedPrefixes returns the prefixes whose packets bypass the device, and that have a route through an uplink.
+func (g *Guard) listDivertedPrefixes(host *hostState) []netip.Prefix {
 	var prefixes []netip.Prefix
+	diverted := slices.Clone(g.SpaceResolvers)
 	for _, local := range g.Local {
 		prefixes = append(prefixes, local.Prefix)
+		if route, _ := host.lookupRoute(local.Prefix); host.usesUplink(route) && !config.IsDefaultRoute(route.Prefix) {
+			diverted = append(diverted, local.Prefix)
+		}
 	}
 	local := newPrefixSet(prefixes)
 	for prefix, route := range host.bestRoutes {

@@ -17,14 +17,11 @@ import (
 )
 
 // ruleChecker finds other programs' rules that take the mesh's packets from the guard's. It is immutable.
-type ruleChecker struct {
-	guard *Guard
-	host  *hostState
-}
+type ruleChecker struct{ *passResult }
 
 // checkRules returns an error that names such a rule. Most rules ahead of the guard are harmless, so it needs evidence:
 // the kernel's route for a sample packet, or isDiscarding, which covers the selectors that no sample has, such as marks.
-func (c *ruleChecker) checkRules(isDiscarding bool) error {
+func (c ruleChecker) checkRules(isDiscarding bool) error {
 	rules, _ := rtnl.RepeatDump(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_ALL) })
 	rules = slices.DeleteFunc(rules, func(rule netlink.Rule) bool {
 		return rule.Protocol == routeProtocol || rule.Priority >= priorityEnd || rule.Table == unix.RT_TABLE_LOCAL || c.selectsOnlyHost(rule)
@@ -43,13 +40,13 @@ func (c *ruleChecker) checkRules(isDiscarding bool) error {
 }
 
 // selectsOnlyHost reports whether rule matches no forwarded packet, because it names a socket's interface or an uplink's address.
-func (c *ruleChecker) selectsOnlyHost(rule netlink.Rule) bool {
+func (c ruleChecker) selectsOnlyHost(rule netlink.Rule) bool {
 	from := convertSelector(rule.Src, rule)
 	return rule.OifName != "" && !rule.Invert || from.IsSingleIP() && slices.Contains(c.host.listUplinkAddresses(), from.Addr())
 }
 
 // isDiverting tries one packet each way, between addresses that the prefixes of rule select.
-func (c *ruleChecker) isDiverting(rule netlink.Rule) bool {
+func (c ruleChecker) isDiverting(rule netlink.Rule) bool {
 	if rule.Table == rtnl.MainTable || !c.host.device.IsUp {
 		return false
 	}
@@ -87,12 +84,12 @@ func convertSelector(selector *net.IPNet, rule netlink.Rule) netip.Prefix {
 }
 
 // selectLANAddress returns the address of another host within selector, on a subnet of the site, or an invalid one.
-func (c *ruleChecker) selectLANAddress(selector netip.Prefix) (uplink.Link, netip.Addr) {
+func (c ruleChecker) selectLANAddress(selector netip.Prefix) (uplink.Link, netip.Addr) {
 	site := newPrefixSet(c.guard.Inventory.Site)
 	for _, link := range c.host.links {
 		for _, own := range link.Addresses {
 			address := selectAddress(own.Masked(), selector)
-			if link.IsUp && !c.host.isUplink[link.Index] && address != own.Addr() && site.hasSpecificCover(newHostPrefix(address)) {
+			if link.IsUp && !c.host.isUplink(link.Index) && address != own.Addr() && site.hasSpecificCover(newHostPrefix(address)) {
 				return link, address
 			}
 		}
@@ -101,13 +98,27 @@ func (c *ruleChecker) selectLANAddress(selector netip.Prefix) (uplink.Link, neti
 }
 
 // selectRemoteAddress returns an address within selector that belongs to another site, or an invalid one.
-func (c *ruleChecker) selectRemoteAddress(selector netip.Prefix) netip.Addr {
-	for _, prefix := range c.guard.Inventory.Remote {
+func (c ruleChecker) selectRemoteAddress(selector netip.Prefix) netip.Addr {
+	// The guard omits most remote prefixes, and a few are enough for a sample.
+	const maxCandidateCount = 64
+	enclosing, _, _ := c.config.LookupRoute(selector)
+	candidates := []netip.Prefix{enclosing}
+	for prefix, destination := range c.config.RoutesWithin(selector) {
+		if len(candidates) == maxCandidateCount {
+			break
+		} else if c.announcement.includesRoute(prefix, destination) {
+			candidates = append(candidates, prefix)
+		}
+	}
+	if !c.announcement.includesPrefix(enclosing) {
+		candidates = candidates[1:]
+	}
+	for _, prefix := range slices.Concat(candidates, c.guard.Shared) {
 		address := selectAddress(prefix, selector)
 		isLocal := func(local LocalPrefix) bool {
 			return local.Prefix.Bits() >= prefix.Bits() && local.Prefix.Contains(address)
 		}
-		if address.IsGlobalUnicast() && !config.IsDefaultRoute(prefix) && !slices.ContainsFunc(c.guard.Local, isLocal) {
+		if address.IsGlobalUnicast() && !slices.ContainsFunc(c.guard.Local, isLocal) {
 			return address
 		}
 	}

@@ -3,177 +3,143 @@
 // The rules, the routes and the filter that discard packets are called the guard. They need neither the device nor the
 // process, so they stay after a crash, and a file restores them at boot. Data flows one way:
 //
-//	inventory.go  the prefixes of a configuration, as one site sees them
-//	host.go       the host's interfaces and main routing table
-//	guard.go      both combined into a Guard, which is what the file stores
+//	host.go       the host's interfaces and main routing table, with the LANs that the settings or migration.go declare
+//	underlay.go   the host's own traffic on the other interfaces
+//	inventory.go  the address space of a configuration, and the prefixes that it does not stand for
+//	guard.go      all combined into a Guard, which guard_file.go stores
 //	layout.go     a Guard as kernel rules and routes
 //	filter.go     a Guard as the packet filter that backs them up against other programs' rules
 //	apply.go      changes the kernel to match, in an order that opens no gap
 //	kernel.go     does all that once, at boot
 //	installer.go  repeats it after every change of the configuration or the host
+//	announcer.go  then updates the routes that a routing daemon announces to the LAN
 //
 // foreign_rules.go and delivery.go report what keeps packets from passing.
 package kernelroute
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
 	"net/netip"
-	"path/filepath"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
-	"pathmesh.example/pathmesh/internal/sys/durable"
-)
-
-const (
-	guardFileFormat = 1
-	// maxGuardFileSize holds the prefixes of the largest snapshot, whose text is at most four times their encoding.
-	maxGuardFileSize = 4 * config.MaxSnapshotSize
 )
 
 // Guard is everything that determines the rules and the discarding routes.
 type Guard struct {
 	Format    int       `json:"format"`
 	Inventory Inventory `json:"inventory"`
-	// Shared lists the remote prefixes that also contain addresses of the underlay.
+	// LANInterfaces are the only ones, besides lo and the device, by which any packet may leave.
+	LANInterfaces []string  `json:"lan_interfaces,omitempty"`
+	LANSource     LANSource `json:"lan_source"`
+	// Shared lists the remote prefixes that also contain addresses of the underlay. The address space is always treated like those.
 	Shared   []netip.Prefix `json:"shared"`
 	Local    []LocalPrefix  `json:"local"`
 	Underlay Underlay       `json:"underlay"`
 	// SharedLocal lists the prefixes of the site and its services that contain addresses of the underlay.
 	SharedLocal []netip.Prefix `json:"shared_local,omitempty"`
-	// SharedEndpoints lists the addresses of uplinks, of any site, within Shared or SharedLocal.
+	// SharedEndpoints lists the addresses of uplinks, of any site, within Shared, SharedLocal or the address space.
 	SharedEndpoints []netip.Prefix `json:"shared_endpoints,omitempty"`
-	// SharedResolvers lists the addresses within those that have a host route through an uplink, as DHCP clients give a carrier's resolvers.
+	// SharedResolvers lists the addresses within Shared or SharedLocal that have a host route through an uplink.
 	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
-	// LANInterfaces are those that lead to the site and are no uplink, and those of listRetainedLANs.
-	LANInterfaces []string `json:"lan_interfaces,omitempty"`
-	// LoopbackAddresses are those of the loopback ports, which stay such ports while no interface has their address.
-	LoopbackAddresses []netip.Addr `json:"loopback_addresses,omitempty"`
+	// SpaceResolvers lists such addresses in the unassigned part of the address space. They also bypass its route to the device.
+	SpaceResolvers []netip.Prefix `json:"space_resolvers,omitempty"`
 }
 
-// LocalPrefix is a part of the mesh's address space that the main table delivers.
+// LocalPrefix is a part of the guarded addresses that the main table delivers.
 type LocalPrefix struct {
 	Prefix netip.Prefix `json:"prefix"`
 	// MinRouteLength excludes the shorter routes that remain when the LAN is down, such as an uplink's default route.
 	MinRouteLength int `json:"min_route_length"`
-	// Interfaces are the only ones by which a part of a remote or removed prefix may leave: those of its routes.
-	// It is nil, which permits any but an uplink, for the site's own prefixes and in a file of the previous release.
-	Interfaces []string `json:"interfaces,omitzero"`
 }
 
-// Underlay identifies the host's own traffic on its uplinks.
-type Underlay struct {
-	Interfaces  []string       `json:"interfaces"`
-	Subnets     []netip.Prefix `json:"subnets"`
-	TunnelPorts []uint16       `json:"tunnel_ports"`
-	// AmbiguousSubnets may be a LAN's. Unlike Subnets, they exempt only the packets to them.
-	AmbiguousSubnets []netip.Prefix `json:"ambiguous_subnets,omitempty"`
+// guardBuilder holds the prefixes of the Inventory of a Guard as sets.
+type guardBuilder struct {
+	*Guard
+	host                  *hostState
+	own, discarded, space prefixSet
 }
 
-// newGuard returns the Guard for inventory on host. endpoints are the underlay addresses of all sites.
-func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Guard {
+// newGuard returns the Guard for inventory on host. endpoints are the underlay addresses of all sites. active may be older than inventory.
+func newGuard(active *config.Config, inventory Inventory, endpoints []netip.Addr, host *hostState) *Guard {
 	inventory.Exposed = inventory.listExposedPrefixes(host.cleartextPrefixes)
-	remote, own := newPrefixSet(inventory.listDiscardedPrefixes()), newPrefixSet(inventory.listOwnPrefixes())
-	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay(own), LANInterfaces: host.listLANInterfaces(own)}
-	for _, index := range host.loopbackPorts {
-		guard.LoopbackAddresses = append(guard.LoopbackAddresses, host.bindings[index].Address.Addr())
+	b := guardBuilder{
+		Guard: &Guard{Format: guardFileFormat, Inventory: inventory, LANInterfaces: host.lanNames, LANSource: host.lanSource},
+		host:  host, own: newPrefixSet(inventory.listOwnPrefixes()),
+		discarded: newPrefixSet(inventory.listDiscardedPrefixes()), space: newPrefixSet(inventory.listSpacePrefixes()),
 	}
-	for _, address := range slices.Concat(endpoints, host.listUplinkAddresses()) {
-		if prefix := newHostPrefix(address); own.hasSpecificCover(prefix) {
-			guard.SharedLocal, guard.SharedEndpoints = append(guard.SharedLocal, own.findCovering(prefix)), append(guard.SharedEndpoints, prefix)
+	b.Underlay, _ = host.describeUnderlay(active, inventory)
+	b.addSharedPrefixes(slices.Concat(endpoints, host.listUplinkAddresses()))
+	b.addResolvers(active)
+	b.addOwnPrefixes()
+	b.addLANRoutes()
+	return b.Guard
+}
+
+func (b guardBuilder) addSharedPrefixes(underlayAddresses []netip.Addr) {
+	for _, address := range underlayAddresses {
+		endpoint := newHostPrefix(address)
+		isGuarded := b.space.hasSpecificCover(endpoint)
+		if b.own.hasSpecificCover(endpoint) {
+			b.SharedLocal, isGuarded = append(b.SharedLocal, b.own.findCovering(endpoint)), true
 		}
-		for prefix := range remote.iterateCovering(newHostPrefix(address)) {
+		for prefix := range b.discarded.iterateCovering(endpoint) {
 			if !config.IsDefaultRoute(prefix) {
-				guard.Shared = append(guard.Shared, prefix)
-				guard.SharedEndpoints = append(guard.SharedEndpoints, newHostPrefix(address))
+				b.Shared, isGuarded = append(b.Shared, prefix), true
 			}
 		}
+		if isGuarded {
+			b.SharedEndpoints = append(b.SharedEndpoints, endpoint)
+		}
 	}
-	guard.SharedLocal = config.SortPrefixes(guard.SharedLocal)
-	guard.Shared, guard.SharedEndpoints = config.SortPrefixes(guard.Shared), config.SortPrefixes(guard.SharedEndpoints)
-	guard.SharedResolvers = host.listUplinkHostRoutes(newPrefixSet(slices.Concat(guard.Shared, guard.SharedLocal)))
+	b.SharedLocal, b.Shared = config.SortPrefixes(b.SharedLocal), config.SortPrefixes(b.Shared)
+	b.SharedEndpoints = config.SortPrefixes(b.SharedEndpoints)
+}
 
-	for _, prefix := range inventory.listOwnPrefixes() {
+func (b guardBuilder) addResolvers(active *config.Config) {
+	shared := newPrefixSet(slices.Concat(b.Shared, b.SharedLocal))
+	for _, resolver := range b.host.listUplinkHostRoutes() {
+		assigned, _, _ := active.LookupRoute(resolver)
+		if shared.hasSpecificCover(resolver) {
+			b.SharedResolvers = append(b.SharedResolvers, resolver)
+		} else if config.IsDefaultRoute(assigned) && b.isUnlistedSpace(resolver) {
+			b.SpaceResolvers = append(b.SpaceResolvers, resolver)
+		}
+	}
+}
+
+// isUnlistedSpace reports whether the address space guards prefix, and no prefix of the Inventory does.
+func (b guardBuilder) isUnlistedSpace(prefix netip.Prefix) bool {
+	return b.space.hasSpecificCover(prefix) && !b.own.hasSpecificCover(prefix) && !b.discarded.hasSpecificCover(prefix)
+}
+
+func (b guardBuilder) addOwnPrefixes() {
+	for _, prefix := range b.Inventory.listOwnPrefixes() {
 		if config.IsDefaultRoute(prefix) {
 			continue // The site is the mesh's exit to the Internet.
 		}
 		local := LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits()}
-		if route, ok := host.findCoveringRoute(prefix, own); ok && !config.IsDefaultRoute(route.Prefix) {
+		if route, ok := b.host.findCoveringRoute(prefix, b.own); ok && !config.IsDefaultRoute(route.Prefix) {
 			local.MinRouteLength = route.Prefix.Bits()
 		}
-		guard.Local = append(guard.Local, local)
+		b.Local = append(b.Local, local)
 	}
-	overrides := host.listOverrides(remote, own)
-	for _, prefix := range overrides {
-		guard.Local = append(guard.Local, LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits(), Interfaces: host.listRouteInterfaces(prefix)})
-	}
-	// A removed prefix may still be the site's LAN, from which an operator must be able to reach the gateway.
-	for _, prefix := range slices.Concat(inventory.Removed, inventory.Exposed) {
-		route, ok := host.findCoveringRoute(prefix, own)
-		if ok && !host.usesUplink(route) && !config.IsDefaultRoute(route.Prefix) && !slices.Contains(overrides, prefix) {
-			local := LocalPrefix{Prefix: prefix, MinRouteLength: route.Prefix.Bits(), Interfaces: host.listRouteInterfaces(route.Prefix)}
-			guard.Local = append(guard.Local, local)
+}
+
+// addLANRoutes adds the parts of the remote prefixes and of the address space that have a route through a LAN.
+func (b guardBuilder) addLANRoutes() {
+	isAdded := make(map[netip.Prefix]bool)
+	for _, route := range b.host.listLANRoutes() {
+		prefix, covering := route.Prefix, b.discarded.findCovering(route.Prefix)
+		overridesRemote := covering.Bits() > b.own.findCovering(prefix).Bits() && (covering != prefix || route.Metric < deviceMetric)
+		if b.isUnlistedSpace(prefix) && len(route.NextHops) > 0 || !b.isUnlistedSpace(prefix) && overridesRemote {
+			b.Local, isAdded[prefix] = append(b.Local, LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits()}), true
 		}
 	}
-	return guard
-}
-
-// loadGuard returns nil if the file at path does not exist.
-func loadGuard(path string) (*Guard, error) {
-	data, err := limitedfile.Read(path, maxGuardFileSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	guard, err := parseGuard(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return guard, nil
-}
-
-func parseGuard(data []byte) (*Guard, error) {
-	guard := new(Guard)
-	if err := json.Unmarshal(data, guard); err != nil {
-		return nil, err
-	}
-	if guard.Format != guardFileFormat {
-		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
-	}
-	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.SharedResolvers,
-		guard.SharedLocal, guard.Inventory.Exposed, guard.Underlay.Subnets, guard.Underlay.AmbiguousSubnets)
-	for _, local := range guard.Local {
-		prefixes = append(prefixes, local.Prefix)
-	}
-	for _, prefix := range prefixes {
-		if !prefix.IsValid() || prefix != prefix.Masked() {
-			return nil, fmt.Errorf("invalid prefix %q", prefix)
+	// These also yield to a shorter route. A removed prefix may still be the site's LAN, from which an operator must reach the gateway.
+	for _, prefix := range slices.Concat(b.Inventory.Removed, b.Inventory.Exposed, b.Inventory.listSpacePrefixes()) {
+		route, ok := b.host.findCoveringRoute(prefix, b.own)
+		if ok && len(route.NextHops) > 0 && !b.host.usesUplink(route) && !config.IsDefaultRoute(route.Prefix) && !isAdded[prefix] {
+			b.Local = append(b.Local, LocalPrefix{Prefix: prefix, MinRouteLength: route.Prefix.Bits()})
 		}
 	}
-	return guard, nil
-}
-
-func saveGuard(path string, guard *Guard) error {
-	data, err := json.Marshal(guard)
-	if err != nil {
-		return err
-	}
-	if err := durable.MakeDirectories(filepath.Dir(path), 0o750); err != nil {
-		return err
-	}
-	return durable.ReplaceFile(path, data, 0o640)
-}
-
-// CopyGuardFile replaces the guard file at path with the one at sourcePath, if that exists and is valid.
-func CopyGuardFile(sourcePath, path string) error {
-	guard, err := loadGuard(sourcePath)
-	if guard == nil {
-		return err
-	}
-	return saveGuard(path, guard)
 }

@@ -3,11 +3,7 @@ package kernelroute
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"maps"
 	"net/netip"
-	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -23,65 +19,29 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
-const (
-	// settleDelay merges the notifications of one command, such as the address and the routes of a new lease.
-	settleDelay = 20 * time.Millisecond
-	// A pass is followed by a pause of idleRatio times its duration, so that a routing daemon's
-	// churn takes a bounded share of a core. maxPause keeps the repair within seconds.
-	idleRatio = 10
-	maxPause  = 3 * time.Second
-	// retryInterval covers failures that no notification ends, such as a full disk.
-	retryInterval = time.Second
-)
-
 // Options describes a gateway with a forwarder.
 type Options struct {
 	Site       mesh.SiteID
 	DeviceName string
 	GuardFile  string
-	// ListBindings returns the ports of the site's uplinks under a configuration, first those of the inventory in its order.
-	// It must be safe for concurrent use.
+	// LANs names the interfaces that lead to the site. It is nil if the settings lack the list.
+	LANs []string
+	// ListBindings returns the ports of the site's uplinks under a configuration. It must be safe for concurrent use.
 	ListBindings func(active *config.Config) []uplink.Binding
 	// CleartextPrefixes lists, by the name of an uplink's interface, the site's addresses whose decrypted packets may leave by it.
 	CleartextPrefixes map[string][]netip.Prefix
 }
 
-// getHostOptions accepts nil for active and for previous.
-func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchingUp bool) hostOptions {
-	options := hostOptions{deviceName: o.DeviceName, cleartextPrefixes: o.CleartextPrefixes, previous: previous, isCatchingUp: isCatchingUp}
+// newHostState accepts nil for active and for previous.
+func (o Options) newHostState(reading *hostReading, active *config.Config, previous *Guard) *hostState {
+	var bindings []uplink.Binding
 	if active != nil {
-		options.bindings = o.ListBindings(active)
-		options.listPeerEndpoints = func(bindingIndex int) []netip.Addr { return listPeerEndpoints(active, o.Site, bindingIndex) }
-		options.isSitePrefix = func(part netip.Prefix) bool {
-			prefix, destination, _ := active.LookupRoute(newHostPrefix(part.Addr()))
-			return !config.IsDefaultRoute(prefix) && prefix.Bits() <= part.Bits() && slices.Contains(active.ListDestinationSites(destination), o.Site)
-		}
-		options.isSiteAddress = func(address netip.Addr) bool { return options.isSitePrefix(newHostPrefix(address)) }
+		bindings = o.ListBindings(active)
 	}
-	return options
+	return newHostState(reading, o, bindings, previous)
 }
 
-// listPeerEndpoints returns the other sites' endpoints that the uplink of site with a binding's index can reach.
-func listPeerEndpoints(active *config.Config, site mesh.SiteID, bindingIndex int) (endpoints []netip.Addr) {
-	local := active.Site(site)
-	if local == nil {
-		return nil
-	}
-	uplinks := slices.DeleteFunc(slices.Clone(local.Uplinks), func(entry config.Uplink) bool { return entry.IsVacant() })
-	if bindingIndex >= len(uplinks) {
-		return nil
-	}
-	for peer := range active.Sites() {
-		for index := range peer.Uplinks {
-			if remote := &peer.Uplinks[index]; peer.ID != site && remote.Endpoint.IsValid() && uplinks[bindingIndex].CanReach(remote) {
-				endpoints = append(endpoints, remote.Endpoint.Addr().Unmap())
-			}
-		}
-	}
-	return endpoints
-}
-
-// Handlers connects an Installer to the rest of the daemon. They are called from Reconcile, and SetProblem from CheckHost too.
+// Handlers connects an Installer to the rest of the daemon. They are called from each pass, and SetProblem from CheckHost too.
 type Handlers struct {
 	// RepairDevice restores the TUN device, which another program may have changed or deleted.
 	RepairDevice func() error
@@ -90,23 +50,29 @@ type Handlers struct {
 }
 
 // Installer keeps the kernel's rules and routes, and the guard file, in step with the configuration and the host.
+//
+// A pass computes the guard and applies its differences. Only a pass after a change of the host reads the kernel's
+// tables, whose size grows with the mesh. A pass after an edit continues from that reading.
 type Installer struct {
-	options   Options
-	handlers  Handlers
-	signal    chan struct{}
-	input     atomic.Pointer[installerInput]
-	installed atomic.Pointer[config.Config] // that of the last pass that reached the kernel, or nil
-	// exclusive holds the prefixes of exclusiveTable and the site's own, in which a new peer address changes the guard.
-	exclusive   atomic.Pointer[prefixSet]
-	filter      kernelfilter.Table
-	ruleChecker atomic.Pointer[ruleChecker] // nil before the first pass
+	options  Options
+	handlers Handlers
+	// inputChanges requests a pass, and hostChanges one that reads the kernel. peerChanges is as inputChanges, but less urgent.
+	inputChanges, hostChanges, peerChanges chan struct{}
+
+	input  atomic.Pointer[installerInput]
+	result atomic.Pointer[passResult] // nil before the first pass that read the kernel
+	filter kernelfilter.Table
 
 	mutex sync.Mutex
 	// peerAddresses includes those that the inventory lacks, such as a NAT's.
 	peerAddresses map[mesh.SiteID][]netip.Addr
 
-	passMutex sync.Mutex // held by Reconcile, and taken before mutex
-	saved     *Guard     // the content of the guard file, or nil
+	passMutex sync.Mutex // held by a pass, and taken before mutex
+	conn      *rtnl.Conn
+	kernel    *kernel // nil if the next pass must read the kernel
+	file      guardFile
+
+	announcer announcer // belongs to the caller of Reconcile or Run
 }
 
 type installerInput struct {
@@ -114,15 +80,42 @@ type installerInput struct {
 	isCatchingUp bool
 }
 
-// NewInstaller returns an Installer that starts from genesis, or from the guard file if that is newer. It changes nothing yet.
-func NewInstaller(options Options, handlers Handlers, genesis *config.Config) *Installer {
-	i := &Installer{options: options, handlers: handlers, signal: make(chan struct{}, 1), peerAddresses: make(map[mesh.SiteID][]netip.Addr)}
+// passResult is immutable.
+type passResult struct {
+	config       *config.Config
+	guard        *Guard
+	host         *hostState
+	filterSpec   kernelfilter.Spec
+	announcement *announcement
+	// guarded holds the prefixes, other than default routes, within which a new address of a peer changes the guard.
+	guarded prefixSet
+}
+
+// NewInstaller returns an Installer that starts from genesis, or from the guard file if that is newer.
+// It changes nothing yet. The caller must close it.
+func NewInstaller(options Options, handlers Handlers, genesis *config.Config) (i *Installer, err error) {
+	i = &Installer{
+		options: options, handlers: handlers, peerAddresses: make(map[mesh.SiteID][]netip.Addr), file: guardFile{path: options.GuardFile},
+		inputChanges: make(chan struct{}, 1), hostChanges: make(chan struct{}, 1), peerChanges: make(chan struct{}, 1),
+	}
+	if i.conn, err = rtnl.Dial(); err != nil {
+		return nil, err
+	}
+	if i.announcer.conn, err = rtnl.Dial(); err != nil {
+		i.conn.Close()
+		return nil, err
+	}
 	i.input.Store(&installerInput{config: genesis, isCatchingUp: true})
-	i.exclusive.Store(new(prefixSet))
-	saved, err := loadGuard(options.GuardFile)
-	i.saved = saved
-	handlers.SetProblem(readiness.CauseGuardFile, err) // The first Reconcile replaces a damaged file.
-	return i
+	i.file.saved, err = loadGuard(options.GuardFile)
+	handlers.SetProblem(readiness.CauseGuardFile, err) // The first pass replaces a damaged file.
+	return i, nil
+}
+
+// Close leaves the guard installed, but lets other programs change its filter again.
+func (i *Installer) Close() {
+	i.conn.Close()
+	i.announcer.conn.Close()
+	i.filter.Unlock()
 }
 
 // SetConfig selects the configuration. While isCatchingUp is set, active may be older than
@@ -139,13 +132,13 @@ func (i *Installer) SetConfig(active *config.Config, isCatchingUp bool) {
 // GuardVersion returns once the kernel and the guard file have the prefixes of next, or a pass has reported why not. A gateway
 // applies next only afterwards, so a crash at any time leaves every prefix of its version guarded. It is safe for concurrent use.
 func (i *Installer) GuardVersion(next *config.Config) {
-	if installed := i.installed.Load(); installed != nil && haveSamePrefixes(installed, next, i.options.Site) {
+	if result := i.result.Load(); result != nil && result.config.HasSameInventory(next) {
 		return
 	}
 	for {
 		previous := i.input.Load()
 		if i.replaceInput(previous, installerInput{config: next, isCatchingUp: previous.isCatchingUp}) {
-			i.Reconcile()
+			i.runPass(false)
 			return
 		}
 	}
@@ -159,7 +152,7 @@ func (i *Installer) replaceInput(previous *installerInput, next installerInput) 
 	if next == *previous {
 		return true
 	}
-	defer wakeup.Send(i.signal)
+	defer wakeup.Send(i.inputChanges)
 	return i.input.CompareAndSwap(previous, new(next))
 }
 
@@ -168,100 +161,104 @@ func (i *Installer) SetPeerAddresses(site mesh.SiteID, addresses []netip.Addr) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.peerAddresses[site] = addresses
+	result := i.result.Load()
 	for _, address := range addresses {
-		if i.exclusive.Load().findCovering(newHostPrefix(address)).IsValid() {
-			wakeup.Send(i.signal)
+		if result == nil || result.lacksEndpoint(newHostPrefix(address)) {
+			wakeup.Send(i.peerChanges)
 		}
 	}
 }
 
+func (r *passResult) lacksEndpoint(endpoint netip.Prefix) bool {
+	_, isListed := slices.BinarySearchFunc(r.guard.SharedEndpoints, endpoint, netip.Prefix.Compare)
+	return !isListed && r.guarded.hasSpecificCover(endpoint)
+}
+
 // RequestPass makes Run read the host again, after a change that the kernel has not announced. It is safe for concurrent use.
-func (i *Installer) RequestPass() { wakeup.Send(i.signal) }
+func (i *Installer) RequestPass() { wakeup.Send(i.hostChanges) }
 
 // CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
 // It also has a deleted guard file written again. It must be called periodically. It is safe for concurrent use.
 func (i *Installer) CheckHost(delivery *Delivery) {
-	if i.isGuardFileMissing() {
-		wakeup.Send(i.signal)
+	if i.file.isMissing() {
+		i.RequestPass()
 	}
 	status := i.filter.ReadStatus(time.Now(), delivery.lanNames[rtnl.IPv4], delivery.lanNames[rtnl.IPv6])
 	i.handlers.SetProblem(readiness.CauseHostFirewall, status.FirewallErr)
-	if checker := i.ruleChecker.Load(); checker != nil {
-		i.handlers.SetProblem(readiness.CauseForeignRule, checker.checkRules(status.IsDiscarding))
+	if result := i.result.Load(); result != nil {
+		i.handlers.SetProblem(readiness.CauseForeignRule, ruleChecker{result}.checkRules(status.IsDiscarding))
 	}
 }
 
-// Run calls Reconcile after every change until ctx is done. It leaves the guard installed.
-func (i *Installer) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		i.watchTables(ctx, i.listUsedTables())
+// GetLANs returns the LANs of the last pass with their source, and the other interfaces.
+func (i *Installer) GetLANs() (lanNames, otherNames []string, source LANSource) {
+	result := i.result.Load()
+	if result == nil {
+		return nil, nil, LANSourceNone
 	}
+	return result.host.lanNames, result.host.listUplinkNames(), result.host.lanSource
 }
 
-// watchTables is Run, until a pass uses other routing tables than tables.
-func (i *Installer) watchTables(ctx context.Context, tables []uint32) {
-	ctx, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	changes, filterChanges := rtnl.WatchChanges(ctx, tables...), rtnl.WatchFilterChanges(ctx)
-	for ctx.Err() == nil {
-		startTime := time.Now()
-		isComplete := i.Reconcile()
-		if !slices.Equal(tables, i.listUsedTables()) {
-			return
-		}
-		resumeTime := time.Now().Add(min(idleRatio*time.Since(startTime), maxPause))
-		var retryTimer <-chan time.Time
-		if !isComplete {
-			retryTimer = time.After(max(retryInterval, time.Until(resumeTime)))
-		}
-		select {
-		case <-retryTimer:
-			continue
-		case <-i.signal:
-			continue
-		case <-changes:
-		case <-filterChanges:
-		}
-		i.pausePasses(ctx, max(settleDelay, time.Until(resumeTime)))
-		select {
-		case <-changes: // The next pass reads the state after this change.
-		default:
-		}
+// Reconcile makes a pass that reads the kernel, and updates the announced routes. It reports the problems
+// to the handlers, and returns whether it had none. It must not be called concurrently with itself or with Run.
+func (i *Installer) Reconcile() bool { return i.reconcile(context.Background(), true) }
+
+func (i *Installer) reconcile(ctx context.Context, readsKernel bool) bool {
+	announced, hasRead, isComplete := i.runPass(readsKernel)
+	result := i.result.Load()
+	var err error
+	switch {
+	case result == nil:
+	case readsKernel && hasRead:
+		err = i.announcer.replaceRoutes(ctx, announced, result.announcement)
+	case i.announcer.canUpdate(result.announcement):
+		err = i.announcer.updateRoutes(result.announcement)
+	case !readsKernel:
+		return i.reconcile(ctx, true)
 	}
+	if err != nil && ctx.Err() == nil {
+		i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
+	}
+	return isComplete && err == nil
 }
 
-// listUsedTables returns the sorted IDs of the routing tables that the last pass has read.
-func (i *Installer) listUsedTables() []uint32 {
-	ids := append([]uint32{rtnl.MainTable}, ownTables...)
-	if checker := i.ruleChecker.Load(); checker != nil {
-		for _, tables := range checker.host.sourceTables {
-			ids = slices.AppendSeq(ids, maps.Keys(tables))
-		}
-	}
-	slices.Sort(ids)
-	return ids
-}
-
-// pausePasses returns after timeout. A new configuration ends the pause, because its prefixes are not guarded yet.
-func (i *Installer) pausePasses(ctx context.Context, timeout time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-i.signal:
-	case <-time.After(timeout):
-	}
-}
-
-// Reconcile makes one pass, reports its problems to the handlers, and returns whether it had none. It is safe for concurrent use.
-func (i *Installer) Reconcile() bool {
+// runPass reports its problems to the handlers. If it has read the kernel, it returns the announced routes that it found.
+func (i *Installer) runPass(readsKernel bool) (announced []announcedRoute, hasRead, isComplete bool) {
 	i.passMutex.Lock()
 	defer i.passMutex.Unlock()
-	input, deviceErr := i.input.Load(), i.handlers.RepairDevice()
-	kernel, err := openKernel(i.options.getHostOptions(input.config, i.saved, input.isCatchingUp))
-	if err != nil {
-		i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
-		return false
+	var deviceErr error
+	if hasRead = readsKernel || i.kernel == nil; hasRead {
+		var readErr error
+		deviceErr = i.handlers.RepairDevice()
+		if i.kernel, readErr = readKernel(i.conn, i.options.DeviceName); readErr != nil {
+			i.handlers.SetProblem(readiness.CauseRouteInstallation, readErr)
+			return nil, false, false
+		}
 	}
-	defer kernel.conn.Close()
+	previous, result := i.result.Load(), i.planPass(*i.input.Load())
+	announced, i.kernel.announced = i.kernel.announced, nil
+
+	// The file comes first, so that a boot guards every prefix that has carried a packet.
+	fileErr := i.file.update(result.guard)
+	i.handlers.SetProblem(readiness.CauseGuardFile, fileErr)
+	var err error
+	if hasRead || !reflect.DeepEqual(previous.guard, result.guard) {
+		result.filterSpec = result.guard.newFilterSpec(result.host)
+		// Each layer is installed even if another fails.
+		err = cmp.Or(deviceErr, i.kernel.applyRouting(result.guard, result.host), i.filter.Install(result.filterSpec), i.filter.Lock(result.filterSpec))
+		i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
+	} else {
+		result.filterSpec = previous.filterSpec
+	}
+	if err != nil {
+		i.kernel = nil
+	}
+	i.result.Store(result)
+	i.handlers.SetDelivery(result.host.describeDelivery(result.config, result.guard.Inventory))
+	return announced, hasRead, err == nil && fileErr == nil
+}
+
+func (i *Installer) planPass(input installerInput) *passResult {
 	endpoints := listEndpoints(input.config)
 	i.mutex.Lock()
 	for _, addresses := range i.peerAddresses {
@@ -269,73 +266,26 @@ func (i *Installer) Reconcile() bool {
 	}
 	i.mutex.Unlock()
 
-	guard := newGuard(selectInventory(input, i.options.Site, i.saved, kernel.installed), endpoints, kernel.host)
-	// The file comes first, so that a boot guards every prefix that has carried a packet.
-	isSaved := i.updateGuardFile(guard)
-	err = cmp.Or(deviceErr, kernel.applyGuard(guard, &i.filter))
-	i.installed.Store(input.config)
-	i.ruleChecker.Store(&ruleChecker{guard, kernel.host})
-	ownPrefixes := slices.DeleteFunc(guard.Inventory.listOwnPrefixes(), config.IsDefaultRoute)
-	i.exclusive.Store(new(newPrefixSet(append(ownPrefixes, guard.groupRemotePrefixes()[exclusiveTable]...))))
-	i.handlers.SetDelivery(kernel.host.describeDelivery(guard.Inventory))
-	i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
-	return err == nil && isSaved
+	previous := i.file.saved
+	if result := i.result.Load(); result != nil {
+		previous = result.guard // The file may be unwritable.
+	}
+	host := i.options.newHostState(i.kernel.reading, input.config, previous)
+	guard := newGuard(input.config, selectInventory(input, i.options.Site, previous, endpoints, i.kernel, host), endpoints, host)
+	inventory := guard.Inventory
+	return &passResult{
+		config: input.config, guard: guard, host: host,
+		announcement: &announcement{
+			config: input.config, site: i.options.Site, shared: newPrefixSet(guard.Shared).members, targets: guard.selectRouteTargets(host),
+		},
+		guarded: newPrefixSet(slices.Concat(inventory.AddressSpace, inventory.listOwnPrefixes(), inventory.listDiscardedPrefixes())),
+	}
 }
 
-// updateGuardFile reports whether the file holds guard afterwards.
-func (i *Installer) updateGuardFile(guard *Guard) bool {
-	var err error
-	if !reflect.DeepEqual(guard, i.saved) || i.isGuardFileMissing() {
-		err = saveGuard(i.options.GuardFile, guard)
-	}
-	if err == nil {
-		i.saved = guard
-	} else {
-		// The error of the temporary file has a random name, which would log a new problem at each retry.
-		err = fmt.Errorf("cannot save forwarder.guard_file %s, so a boot would not guard every prefix: %w",
-			i.options.GuardFile, findRootCause(err))
-	}
-	i.handlers.SetProblem(readiness.CauseGuardFile, err)
-	return err == nil
-}
-
-func (i *Installer) isGuardFileMissing() bool {
-	_, err := os.Stat(i.options.GuardFile)
-	return errors.Is(err, os.ErrNotExist)
-}
-
-func findRootCause(err error) error {
-	for errors.Unwrap(err) != nil {
-		err = errors.Unwrap(err)
-	}
-	return err
-}
-
-// selectInventory returns the prefixes to guard. One that was guarded before stays so until a release. saved may be nil.
-func selectInventory(input *installerInput, site mesh.SiteID, saved *Guard, installed kernelState) Inventory {
-	inventory := newInventory(input.config, site)
-	var previous Inventory
-	if saved != nil && saved.Inventory.isSameSite(inventory) {
-		previous = saved.Inventory
-	}
-	if input.isCatchingUp && previous.Version >= inventory.Version {
-		return previous
-	}
-	// A later version than input.config may have added a prefix again after its release.
-	isNewestVersion := !input.isCatchingUp && inventory.Version >= previous.Version
-	inventory.Removed = input.config.MergeRemovedPrefixes(previous.listAllPrefixes(), isNewestVersion)
-	inventory.Absorbed = input.config.MergeAbsorbedPrefixes(previous.Absorbed, slices.Concat(previous.Remote, previous.Removed), isNewestVersion)
-	if input.isCatchingUp {
-		known := newPrefixSet(inventory.listAllPrefixes())
-		for _, prefix := range installed.listRemotePrefixes() {
-			if !known.members[prefix] {
-				inventory.Remote = append(inventory.Remote, prefix)
-			}
-		}
-	}
-	if previous.hasSamePrefixes(inventory) {
-		return previous
-	}
-	inventory.Version = max(inventory.Version, previous.Version)
-	return inventory
+// repairFilter installs the filter of the last pass again if another program has changed it.
+func (i *Installer) repairFilter() bool {
+	i.passMutex.Lock()
+	defer i.passMutex.Unlock()
+	result := i.result.Load()
+	return result != nil && i.filter.Install(result.filterSpec) == nil
 }

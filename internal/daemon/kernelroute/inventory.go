@@ -15,10 +15,13 @@ type Inventory struct {
 	MeshID string      `json:"mesh_id"`
 	SiteID mesh.SiteID `json:"site_id"`
 	// Version is that of the configuration. The file keeps the first version with the same prefixes.
-	Version uint64         `json:"version"`
-	Site    []netip.Prefix `json:"site"`
-	Served  []netip.Prefix `json:"served"` // of the services that the site serves
-	Remote  []netip.Prefix `json:"remote"`
+	Version uint64 `json:"version"`
+	// AddressSpace is guarded as a whole, without the unguarded prefixes. Its prefixes are disjoint.
+	AddressSpace []netip.Prefix `json:"address_space,omitempty"`
+	Site         []netip.Prefix `json:"site"`
+	Served       []netip.Prefix `json:"served"` // of the services that the site serves
+	// Remote omits the prefixes for which AddressSpace has the same effect. So at a branch it does not grow with the mesh.
+	Remote []netip.Prefix `json:"remote"`
 	// Removed lists the prefixes that edits removed and no operator has released. They are guarded like Remote, without a route to the device.
 	Removed []netip.Prefix `json:"removed,omitempty"`
 	// Absorbed lists the removed prefixes that a shorter route covers. Their packets follow that route.
@@ -27,26 +30,149 @@ type Inventory struct {
 	Exposed []netip.Prefix `json:"exposed,omitempty"`
 }
 
+// newInventory returns an Inventory with the site's own prefixes, and without the remote and the removed ones.
 func newInventory(active *config.Config, site mesh.SiteID) Inventory {
-	inventory := Inventory{MeshID: hex.EncodeToString(active.MeshID[:]), SiteID: site, Version: active.Version}
-	for prefix, destination := range active.Routes() {
-		switch {
-		case destination.Site == site:
-			inventory.Site = append(inventory.Site, prefix)
-		case destination.Service != 0 && slices.Contains(active.Service(destination.Service).Sites, site):
-			inventory.Served = append(inventory.Served, prefix)
-		default:
-			inventory.Remote = append(inventory.Remote, prefix)
+	inventory := Inventory{
+		MeshID: hex.EncodeToString(active.MeshID[:]), SiteID: site, Version: active.Version, AddressSpace: active.GuardedAddressSpace(),
+	}
+	if entry := active.Site(site); entry != nil {
+		inventory.Site = config.SortPrefixes(slices.Clone(entry.Prefixes))
+	}
+	for service := range active.Services() {
+		if slices.Contains(service.Sites, site) {
+			inventory.Served = append(inventory.Served, service.Prefixes...)
 		}
 	}
+	inventory.Served = config.SortPrefixes(inventory.Served)
 	return inventory
+}
+
+// isRemoteDestination reports whether destination is a site or a service, and site is not among its sites.
+func isRemoteDestination(active *config.Config, site mesh.SiteID, destination mesh.Destination) bool {
+	if destination.Service != 0 {
+		return !slices.Contains(active.ListDestinationSites(destination), site)
+	}
+	return destination.Site != 0 && destination.Site != site
+}
+
+// selectRemotePrefixes returns the value of Remote, for an inventory whose other fields are set. endpoints are as for newGuard.
+//
+// A planned site has no gateway, so hosts keep reaching it as they did before it was added. Its
+// prefix is therefore listed only if previous guarded it, and unless the operator has made it an exception.
+func (v Inventory) selectRemotePrefixes(active *config.Config, previous Inventory, endpoints []netip.Addr, host *hostState) (remote []netip.Prefix) {
+	var wasGuarded map[netip.Prefix]bool
+	if active.PlannedSiteCount() > 0 {
+		wasGuarded = newPrefixSet(previous.listDiscardedPrefixes()).members
+	}
+	addRoute := func(prefix netip.Prefix, destination mesh.Destination) bool {
+		if isRemoteDestination(active, v.SiteID, destination) &&
+			(!active.IsPlannedDestination(destination) || wasGuarded[prefix] && !active.IsUnguarded(prefix)) {
+			remote = append(remote, prefix)
+		}
+		return true
+	}
+	// The mesh can reach the uplinks' addresses at a site with a default route. The filter passes replies
+	// from those to the address space, as for SSH from a carrier's network, so it must know every remote prefix.
+	if len(v.AddressSpace) == 0 || slices.ContainsFunc(v.listOwnPrefixes(), config.IsDefaultRoute) {
+		active.Routes()(addRoute)
+		return remote
+	}
+	routes := active.StaticRoutes()
+	for _, exception := range v.listAddressSpaceExceptions(active, host) {
+		routes.Supernets(exception)(addRoute)
+		routes.Subnets(exception)(addRoute)
+	}
+	for _, route := range host.listLANRoutes() { // Nothing within a blackhole route needs to bypass it.
+		routes.Supernets(route.Prefix)(addRoute)
+	}
+	for _, address := range endpoints {
+		if _, isCovered := routes.Lookup(address); isCovered {
+			routes.Supernets(newHostPrefix(address))(addRoute)
+		}
+	}
+	for block := range 1 << config.MaxDefaultRouteLength {
+		firstOctet := byte(block << (8 - config.MaxDefaultRouteLength))
+		for _, address := range []netip.Addr{netip.AddrFrom4([4]byte{firstOctet}), netip.AddrFrom16([16]byte{firstOctet})} {
+			routes.Supernets(netip.PrefixFrom(address, config.MaxDefaultRouteLength))(addRoute)
+		}
+	}
+	return config.SortPrefixes(remote)
+}
+
+// listAddressSpaceExceptions returns disjoint prefixes whose packets do not simply go to the device.
+// A remote prefix that overlaps one needs its own routes.
+func (v Inventory) listAddressSpaceExceptions(active *config.Config, host *hostState) []netip.Prefix {
+	exceptions := slices.Concat(v.listOwnPrefixes(), v.Removed, v.Absorbed, active.AddressSpace().UnguardedPrefixes)
+	for _, route := range host.listLANRoutes() {
+		if len(route.NextHops) > 0 {
+			exceptions = append(exceptions, route.Prefix)
+		}
+	}
+	for _, address := range host.iterateUplinkAddresses() {
+		exceptions = append(exceptions, address.Masked())
+	}
+	return config.SubtractPrefixes(slices.DeleteFunc(exceptions, config.IsDefaultRoute), nil)
+}
+
+// selectInventory returns the prefixes to guard. One that was guarded before stays so until a release. saved may be nil.
+func selectInventory(input installerInput, site mesh.SiteID, saved *Guard, endpoints []netip.Addr, k *kernel, host *hostState) Inventory {
+	inventory := newInventory(input.config, site)
+	var previous Inventory
+	if saved != nil && saved.Inventory.isSameSite(inventory) {
+		previous = saved.Inventory
+	}
+	if input.isCatchingUp && previous.Version >= inventory.Version {
+		return previous
+	}
+	// A later version than input.config may have added a prefix again after its release, or extended the address space.
+	isNewestVersion := !input.isCatchingUp && inventory.Version >= previous.Version
+	inventory.Removed = input.config.MergeRemovedPrefixes(previous.listAllPrefixes(), isNewestVersion)
+	inventory.Absorbed = input.config.MergeAbsorbedPrefixes(previous.Absorbed, slices.Concat(previous.Remote, previous.Removed), isNewestVersion)
+	inventory.Remote = inventory.selectRemotePrefixes(input.config, previous, endpoints, host)
+	if inventory.Version < previous.Version {
+		inventory.extendAddressSpace(previous.AddressSpace)
+	}
+	if input.isCatchingUp { // If the guard file was lost too, only the kernel remembers the later versions.
+		inventory.addInstalledPrefixes(k)
+	}
+	if previous.hasSamePrefixes(inventory) {
+		return previous
+	}
+	inventory.Version = max(inventory.Version, previous.Version)
+	return inventory
+}
+
+func (v *Inventory) extendAddressSpace(prefixes []netip.Prefix) {
+	v.AddressSpace = config.SubtractPrefixes(slices.Concat(v.AddressSpace, prefixes), nil)
+}
+
+func (v *Inventory) addInstalledPrefixes(k *kernel) {
+	addressSpace, remote := k.installed.listGuardedPrefixes()
+	v.extendAddressSpace(addressSpace)
+	space := newPrefixSet(v.AddressSpace)
+	for _, route := range k.announced { // Release 0.1 has no other routes.
+		if !space.findCovering(route.prefix).IsValid() {
+			remote = append(remote, route.prefix)
+		}
+	}
+	known := newPrefixSet(v.listAllPrefixes())
+	v.Remote = config.SortPrefixes(append(v.Remote, slices.DeleteFunc(remote, func(prefix netip.Prefix) bool { return known.members[prefix] })...))
 }
 
 func (v Inventory) listOwnPrefixes() []netip.Prefix { return slices.Concat(v.Site, v.Served) }
 
-// listDiscardedPrefixes returns the prefixes that have a blackhole route.
+// listDiscardedPrefixes returns the prefixes, other than those of the address space, that have a blackhole route.
 func (v Inventory) listDiscardedPrefixes() []netip.Prefix {
 	return slices.Concat(v.Remote, v.Removed, v.Exposed)
+}
+
+// listSpacePrefixes returns the prefixes of AddressSpace that need routes: a prefix of the mesh that covers one decides for all of it.
+func (v Inventory) listSpacePrefixes() []netip.Prefix {
+	if len(v.AddressSpace) == 0 {
+		return nil
+	}
+	listed := newPrefixSet(slices.Concat(v.listOwnPrefixes(), v.listDiscardedPrefixes()))
+	return slices.DeleteFunc(slices.Clone(v.AddressSpace), listed.hasSpecificCover)
 }
 
 // listExposedPrefixes takes the value of Options.CleartextPrefixes.
@@ -78,14 +204,9 @@ func (v Inventory) isSameSite(other Inventory) bool {
 }
 
 func (v Inventory) hasSamePrefixes(other Inventory) bool {
-	return v.isSameSite(other) && slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) &&
+	return v.isSameSite(other) && slices.Equal(v.AddressSpace, other.AddressSpace) &&
+		slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) &&
 		slices.Equal(v.Remote, other.Remote) && slices.Equal(v.Removed, other.Removed) && slices.Equal(v.Absorbed, other.Absorbed)
-}
-
-// haveSamePrefixes reports whether site guards the same prefixes in the same way under both configurations.
-func haveSamePrefixes(first, second *config.Config, site mesh.SiteID) bool {
-	return first.HasSameInventory(second) ||
-		newInventory(first, site).hasSamePrefixes(newInventory(second, site)) && slices.Equal(first.RemovedPrefixes(), second.RemovedPrefixes())
 }
 
 func listEndpoints(active *config.Config) (endpoints []netip.Addr) {

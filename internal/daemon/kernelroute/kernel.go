@@ -2,6 +2,7 @@ package kernelroute
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -15,38 +16,46 @@ import (
 // kernel is a netlink connection with one reading of the kernel's state.
 type kernel struct {
 	conn      *rtnl.Conn
-	host      *hostState
+	reading   *hostReading
 	installed kernelState
+	announced []announcedRoute
 }
 
-// openKernel reads the state. The caller must close the connection.
-func openKernel(options hostOptions) (*kernel, error) {
-	conn, err := rtnl.Dial()
-	if err != nil {
+func readKernel(conn *rtnl.Conn, deviceName string) (k *kernel, err error) {
+	k = &kernel{conn: conn}
+	if k.reading, k.announced, err = readHost(conn, deviceName); err != nil {
 		return nil, err
 	}
-	k := &kernel{conn: conn}
-	k.host, err = readHostState(conn, options)
-	if err == nil {
-		k.installed, err = readKernelState(conn, k.host)
-	}
-	if err != nil {
-		conn.Close()
+	if k.installed, err = readKernelState(conn); err != nil {
 		return nil, err
 	}
 	return k, nil
 }
 
-// applyGuard installs each layer even if the other fails.
-func (k *kernel) applyGuard(guard *Guard, filter *kernelfilter.Table) error {
-	return cmp.Or(
-		k.setDeviceGroup(),
-		applyState(k.conn, k.installed, kernelState{rules: guard.listRules(), routes: guard.listRoutes(k.host)}),
-		filter.Install(guard.newFilterSpec(k.host)))
+// withKernel calls action with a new connection and reading.
+func withKernel(deviceName string, action func(k *kernel) error) error {
+	conn, err := rtnl.Dial()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	k, err := readKernel(conn, deviceName)
+	if err != nil {
+		return err
+	}
+	return action(k)
+}
+
+// applyRouting installs the rules and routes of guard. Unless it fails, k.installed is current afterwards.
+func (k *kernel) applyRouting(guard *Guard, host *hostState) error {
+	expected := kernelState{rules: guard.listRules(), routes: guard.listRoutes(host)}
+	err := cmp.Or(k.setDeviceGroup(), applyState(k.conn, k.installed, expected))
+	k.installed = expected
+	return err
 }
 
 func (k *kernel) setDeviceGroup() error {
-	device := k.host.device
+	device := k.reading.device
 	if device.Index == 0 || device.Group == deviceGroup {
 		return nil
 	}
@@ -63,26 +72,29 @@ func InstallGuard(options Options, genesis *config.Config) error {
 	if guard == nil && genesis == nil {
 		return loadErr
 	}
-	k, err := openKernel(options.getHostOptions(genesis, guard, true))
-	if err != nil {
-		return errors.Join(loadErr, err)
-	}
-	defer k.conn.Close()
-	if genesis != nil {
-		inventory := selectInventory(&installerInput{config: genesis, isCatchingUp: true}, options.Site, guard, k.installed)
-		if guard == nil || !guard.Inventory.hasSamePrefixes(inventory) {
-			guard = newGuard(inventory, listEndpoints(genesis), k.host)
+	return errors.Join(loadErr, withKernel(options.DeviceName, func(k *kernel) error {
+		host := options.newHostState(k.reading, genesis, guard)
+		if genesis != nil {
+			endpoints := listEndpoints(genesis)
+			inventory := selectInventory(installerInput{config: genesis, isCatchingUp: true}, options.Site, guard, endpoints, k, host)
+			if guard == nil || !guard.Inventory.hasSamePrefixes(inventory) {
+				guard = newGuard(genesis, inventory, endpoints, host)
+			}
 		}
-	}
-	return errors.Join(loadErr, k.applyGuard(guard, new(kernelfilter.Table)))
+		// Settings with a mistake declare no LAN, so those of the file stay.
+		if host.lanSource != LANSourceNone {
+			guard.LANInterfaces = host.lanNames
+		}
+		return cmp.Or(k.applyRouting(guard, host), new(kernelfilter.Table).Install(guard.newFilterSpec(host)))
+	}))
 }
 
 // RemoveGuard deletes every rule, route and filter that this package installs.
 func RemoveGuard() error {
-	k, err := openKernel(hostOptions{})
-	if err != nil {
-		return err
-	}
-	defer k.conn.Close()
-	return errors.Join(applyState(k.conn, k.installed, kernelState{}), kernelfilter.Remove())
+	return withKernel("", func(k *kernel) error {
+		announcer := announcer{kernelChange: kernelChange{conn: k.conn}}
+		return errors.Join(
+			announcer.replaceRoutes(context.Background(), k.announced, &announcement{config: config.NewEmpty()}),
+			applyState(k.conn, k.installed, kernelState{}), kernelfilter.Remove())
+	})
 }

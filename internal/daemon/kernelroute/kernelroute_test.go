@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -36,7 +35,7 @@ func createHost(tb testing.TB) Options {
 	// The kernel reports a carrier up to a second after the change, unless the link is queried by name.
 	netnstest.RunCommands(tb, "link show dev isp\nlink show dev lan\nlink show dev device")
 	return Options{
-		Site: 6, DeviceName: "device", GuardFile: filepath.Join(tb.TempDir(), "guard.json"),
+		Site: 6, DeviceName: "device", LANs: []string{"lan"}, GuardFile: filepath.Join(tb.TempDir(), "guard.json"),
 		ListBindings: func(*config.Config) []uplink.Binding {
 			return []uplink.Binding{{Address: netip.MustParseAddrPort("0.0.0.0:7470"), Interface: "isp"}}
 		},
@@ -44,7 +43,7 @@ func createHost(tb testing.TB) Options {
 }
 
 func newTestInstaller(tb testing.TB, options Options, genesis *config.Config) *Installer {
-	return NewInstaller(options, Handlers{
+	installer, err := NewInstaller(options, Handlers{
 		RepairDevice: func() error { return nil },
 		SetDelivery:  func(*Delivery) {},
 		SetProblem: func(cause readiness.Cause, err error) {
@@ -53,6 +52,16 @@ func newTestInstaller(tb testing.TB, options Options, genesis *config.Config) *I
 			}
 		},
 	}, genesis)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(installer.Close)
+	return installer
+}
+
+func declareAddressSpace(tb testing.TB, base *config.Config, changes ...string) *config.Config {
+	const addressSpace = "address_space=10.0.0.0/8,172.16.0.0/12,192.0.2.0/24,198.18.0.0/15,198.51.100.0/24,fd00::/8"
+	return configtest.Apply(tb, base, configtest.NewOperation(tb, config.ActionUpdate, config.KindAddressSpace, "", append(changes, addressSpace)...))
 }
 
 func setPrefixes(tb testing.TB, base *config.Config, site, prefixes string) *config.Config {
@@ -116,7 +125,11 @@ func TestKernelLookups(t *testing.T) {
 			options.CleartextPrefixes = map[string][]netip.Prefix{"isp": {netip.MustParsePrefix("198.18.6.0/24")}}
 			netnstest.RunCommands(t, testCase.commands)
 			active := setPrefixes(t, setPrefixes(t, configtest.New(t, 6), "site-1", testCase.hubPrefixes), "site-6", testCase.ownPrefixes)
-			newTestInstaller(t, options, active).Reconcile()
+			installer := newTestInstaller(t, options, active)
+			installer.Reconcile()
+			checkLookups(t, testCase.expectedByQuery)
+			installer.SetConfig(declareAddressSpace(t, active), false)
+			installer.Reconcile()
 			checkLookups(t, testCase.expectedByQuery)
 		})
 	}
@@ -138,6 +151,7 @@ func TestRestartKeepsUplinksThatGenesisLacks(t *testing.T) {
 	installer.Reconcile()
 	expectedByQuery := map[string]string{"10.0.1.2" + fromLAN: "device"}
 	checkLookups(t, expectedByQuery)
+	installer.Close()
 	newTestInstaller(t, options, genesis).Reconcile()
 	checkLookups(t, expectedByQuery)
 }
@@ -154,7 +168,7 @@ func TestInterfacesKeepTheirRolesWhileAnUplinkLacksItsAddress(t *testing.T) {
 	for range 2 {
 		installer.Reconcile()
 		checkLookups(t, map[string]string{"10.0.1.2" + fromLAN: "device"})
-		if names := installer.saved.Underlay.Interfaces; !slices.Equal(names, []string{"isp"}) {
+		if names := installer.file.saved.Underlay.Interfaces; !slices.Equal(names, []string{"isp"}) {
 			t.Errorf("uplinks %v, expected only isp", names)
 		}
 	}
@@ -244,18 +258,17 @@ func TestBootUsesWhicheverFileIsIntact(t *testing.T) {
 	checkLookups(t, map[string]string{"10.0.2.1": "none"})
 }
 
-// A pass that changed something would notify the Installer of its own change, for ever.
+// A pass after an edit takes the expected state of the previous one for the kernel's.
 func TestInstalledStateEqualsExpectedState(t *testing.T) {
 	options := createHost(t)
 	netnstest.RunCommands(t, "address add fd00:6::1/64 dev lan nodad\nroute add default via fd00:6::9\naddress add 10.200.0.1/24 dev lan")
-	active := setPrefixes(t, configtest.New(t, 6), "site-1", "10.0.0.0/8,198.18.0.0/16,0.0.0.0/0,::/0,fd00:1::/64")
+	active := setPrefixes(t, declareAddressSpace(t, configtest.New(t, 6)), "site-1", "10.0.0.0/8,198.18.0.0/16,0.0.0.0/0,::/0,fd00:1::/64")
 	installer := newTestInstaller(t, options, setPrefixes(t, active, "site-6", "10.0.6.0/24,fd00:6::/64,fd00:7::/64"))
 	installer.Reconcile()
-	k, err := openKernel(options.getHostOptions(active, nil, false))
+	installed, err := readKernelState(installer.conn)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer k.conn.Close()
 	formatSorted := func(state kernelState) []string {
 		var lines []string
 		for _, rule := range state.rules {
@@ -266,8 +279,7 @@ func TestInstalledStateEqualsExpectedState(t *testing.T) {
 		}
 		return slices.Sorted(slices.Values(lines))
 	}
-	expected := kernelState{rules: installer.saved.listRules(), routes: installer.saved.listRoutes(k.host)}
-	if difference := cmp.Diff(formatSorted(expected), formatSorted(k.installed)); difference != "" {
+	if difference := cmp.Diff(formatSorted(installer.kernel.installed), formatSorted(installed)); difference != "" {
 		t.Errorf("-expected +installed:\n%s", difference)
 	}
 }
@@ -281,26 +293,10 @@ func FuzzParseGuard(f *testing.F) {
 			return
 		}
 		guard.listRules()
-		for _, route := range guard.listRoutes(newHostState(nil, nil, hostOptions{deviceName: "device"})) {
+		for _, route := range guard.listRoutes(newHostState(newHostReading(nil, nil, "device"), Options{}, nil, guard)) {
 			if !route.Prefix.IsValid() {
 				t.Errorf("route %+v has an invalid prefix", route)
 			}
 		}
 	})
-}
-
-// BenchmarkReconcile times a pass that changes nothing, and reports the first installation too. It requires root.
-func BenchmarkReconcile(b *testing.B) {
-	for _, siteCount := range []int{30, 3000, 30_000} {
-		b.Run(fmt.Sprint(siteCount, " sites"), func(b *testing.B) {
-			installer := newTestInstaller(b, createHost(b), configtest.New(b, siteCount))
-			startTime := time.Now()
-			installer.Reconcile()
-			installationTime := time.Since(startTime)
-			for b.Loop() {
-				installer.Reconcile()
-			}
-			b.ReportMetric(installationTime.Seconds()*1000, "install-ms")
-		})
-	}
 }

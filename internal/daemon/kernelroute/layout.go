@@ -1,6 +1,7 @@
 package kernelroute
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -18,7 +19,7 @@ const deviceGroup = 7470
 // than a longer one that it contains, so consulting them in order preserves the longest match.
 const (
 	exclusiveTable = 7470 + iota // no packet for these prefixes may use an uplink
-	sharedTable                  // prefixes that contain underlay addresses; the host's underlay traffic skips them
+	sharedTable                  // the address space, and prefixes that contain underlay addresses; the host's underlay traffic skips them
 	defaultTable                 // default routes; the host's traffic skips them unless its source belongs to the site
 	localTable                   // rejects packets for a local prefix that has no permitted route
 )
@@ -30,6 +31,8 @@ const (
 	// deviceMetric loses to a static IPv4 route for the same prefix.
 	deviceMetric  = 50
 	discardMetric = 100
+	// spaceDiscardMetric tells the address space from the remote prefixes when the guard file is lost.
+	spaceDiscardMetric = 101
 )
 
 // The priorities of the rules precede those that operators and VPN clients commonly use, but not one that is added
@@ -61,7 +64,7 @@ var linkLocalPrefix = netip.MustParsePrefix("fe80::/10")
 
 // listRules returns the rules with the exemptions first, so that adding them in order never blocks the underlay.
 func (g *Guard) listRules() (rules []rtnl.Rule) {
-	prefixes := g.Inventory.listAllPrefixes()
+	prefixes := slices.Concat(g.Inventory.AddressSpace, g.Inventory.listAllPrefixes())
 	for _, family := range []rtnl.Family{rtnl.IPv4, rtnl.IPv6} {
 		if !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return rtnl.GetFamily(prefix) == family }) {
 			continue
@@ -94,12 +97,10 @@ func (g *Guard) listExemptions() (rules []rtnl.Rule) {
 		if slices.ContainsFunc(g.Inventory.Site, func(own netip.Prefix) bool { return !config.IsDefaultRoute(own) && own.Overlaps(subnet) }) {
 			fromRule.Priority = priorityFromSiteUplink
 		}
-		rules = append(rules, fromRule, rtnl.Rule{Priority: priorityToUplink, To: subnet})
+		rules = append(rules, fromRule)
 	}
-	for _, subnet := range g.Underlay.AmbiguousSubnets {
-		if !slices.Contains(g.Underlay.Subnets, subnet) {
-			rules = append(rules, rtnl.Rule{Priority: priorityToUplink, To: subnet})
-		}
+	for _, neighbors := range slices.Concat(g.Underlay.listNeighbors(), g.Underlay.OverlappedRouters) {
+		rules = append(rules, rtnl.Rule{Priority: priorityToUplink, To: neighbors})
 	}
 	for index := range rules {
 		rules[index].InputInterface, rules[index].Goto = hostInterface, priorityEnd
@@ -107,18 +108,49 @@ func (g *Guard) listExemptions() (rules []rtnl.Rule) {
 	return rules
 }
 
-func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
+// findLocalRanges returns, for each local prefix, the outermost guarded prefix around it that is no default route. One rule serves all
+// local prefixes of such a range, because the earlier tables have taken its other packets. A local prefix that only a default route
+// contains has no entry: its packets follow the host's own rules, and only the filter keeps them off the uplinks.
+func (g *Guard) findLocalRanges() map[netip.Prefix]netip.Prefix {
+	guarded := newPrefixSet(slices.Concat(g.Inventory.AddressSpace, g.Inventory.listOwnPrefixes(), g.Inventory.listDiscardedPrefixes()))
+	ranges := make(map[netip.Prefix]netip.Prefix)
 	for _, local := range g.Local {
-		rules = append(rules, rtnl.Rule{
-			Priority: priorityLocalRoute, To: local.Prefix, Table: rtnl.MainTable, MinPrefixLength: local.MinRouteLength,
-			SuppressedGroup: deviceGroup,
-		})
-		// The kernel repeats a failed IPv6 lookup with a source address. That can be an uplink's, which priorityFromUplink would exempt.
-		underlay := slices.Concat(g.Shared, g.SharedLocal, g.Underlay.Subnets, g.Underlay.AmbiguousSubnets)
-		if local.Prefix.Addr().Is6() && local.Interfaces == nil && !slices.ContainsFunc(underlay, local.Prefix.Overlaps) {
-			rules = append(rules, rtnl.Rule{Priority: priorityUplinkInterface, InputInterface: hostInterface, To: local.Prefix, Goto: priorityLocalRoute})
+		for prefix := range guarded.iterateCovering(local.Prefix) {
+			if !config.IsDefaultRoute(prefix) {
+				ranges[local.Prefix] = prefix
+			}
 		}
 	}
+	return ranges
+}
+
+// listLocalLookups returns the rules that send the packets for the local prefixes to the main table.
+func (g *Guard) listLocalLookups() (rules []rtnl.Rule) {
+	ranges, minLengths := g.findLocalRanges(), make(map[netip.Prefix]int)
+	for _, local := range g.Local {
+		if outer, exists := ranges[local.Prefix]; exists && (minLengths[outer] == 0 || local.MinRouteLength < minLengths[outer]) {
+			minLengths[outer] = local.MinRouteLength
+		}
+	}
+	for _, outer := range slices.SortedFunc(maps.Keys(minLengths), netip.Prefix.Compare) {
+		rules = append(rules, rtnl.Rule{
+			Priority: priorityLocalRoute, To: outer, Table: rtnl.MainTable, MinPrefixLength: minLengths[outer], SuppressedGroup: deviceGroup,
+		})
+	}
+	// The kernel repeats a failed IPv6 lookup with a source address. That can be an uplink's, which priorityFromUplink would exempt.
+	underlay, remote := slices.Concat(g.Shared, g.SharedLocal, g.Underlay.Subnets), config.SortPrefixes(g.Inventory.listDiscardedPrefixes())
+	for _, prefix := range config.SubtractPrefixes(slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute), nil) {
+		index, _ := slices.BinarySearchFunc(remote, prefix, netip.Prefix.Compare)
+		containsRemote := index < len(remote) && prefix.Contains(remote[index].Addr())
+		if prefix.Addr().Is6() && !containsRemote && !slices.ContainsFunc(underlay, prefix.Overlaps) {
+			rules = append(rules, rtnl.Rule{Priority: priorityUplinkInterface, InputInterface: hostInterface, To: prefix, Goto: priorityLocalRoute})
+		}
+	}
+	return rules
+}
+
+func (g *Guard) listLookups(family rtnl.Family) []rtnl.Rule {
+	rules := g.listLocalLookups()
 	rules = append(rules,
 		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},
 		rtnl.Rule{Priority: priorityExclusive, Table: exclusiveTable},
@@ -145,9 +177,9 @@ func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 		rtnl.Rule{Priority: priorityDefault, Table: defaultTable})
 }
 
-// groupRemotePrefixes returns the remote and the removed prefixes by table.
+// groupRemotePrefixes returns the address space and the remote and the removed prefixes by table.
 func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
-	groups, shared := make(map[uint32][]netip.Prefix), newPrefixSet(g.Shared)
+	groups, shared := map[uint32][]netip.Prefix{sharedTable: g.Inventory.listSpacePrefixes()}, newPrefixSet(g.Shared)
 	for _, prefix := range g.Inventory.listDiscardedPrefixes() {
 		table := uint32(exclusiveTable)
 		if config.IsDefaultRoute(prefix) {
@@ -161,11 +193,46 @@ func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
 }
 
 // listRoutes returns the routes of g, and the routes to the device if host has one that is up.
-func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
-	own, localPrefixes := newPrefixSet(g.Inventory.listOwnPrefixes()), append(g.Inventory.listOwnPrefixes(), linkLocalPrefix)
-	remote := newPrefixSet(g.Inventory.Remote)
+func (g *Guard) listRoutes(host *hostState) []rtnl.Route {
+	routes := g.listLocalRoutes(host)
+	bypassing := slices.Concat(g.Inventory.listOwnPrefixes(), g.SpaceResolvers, []netip.Prefix{linkLocalPrefix})
 	for _, local := range g.Local {
-		localPrefixes = append(localPrefixes, local.Prefix)
+		bypassing = append(bypassing, local.Prefix)
+	}
+	bypassing = config.SortPrefixes(bypassing)
+	remote, space, targets := newPrefixSet(g.Inventory.Remote), newPrefixSet(g.Inventory.listSpacePrefixes()), g.selectRouteTargets(host)
+	for table, prefixes := range g.groupRemotePrefixes() {
+		// Unlike an unreachable route, a blackhole lets a connection attempt during a restart succeed on its retry.
+		for _, prefix := range prefixes {
+			blackhole := rtnl.Route{Table: table, Prefix: prefix, Metric: discardMetric, Type: rtnl.RouteBlackhole}
+			if space.members[prefix] {
+				blackhole.Metric = spaceDiscardMetric
+			}
+			routes = append(routes, blackhole)
+			if targets != nil && (remote.members[prefix] || space.members[prefix]) {
+				routes = append(routes, targets[rtnl.GetFamily(prefix)].newRoute(table, prefix))
+			}
+		}
+		discarded := newPrefixSet(prefixes)
+		for _, prefix := range bypassing {
+			if discarded.findCovering(prefix).IsValid() {
+				routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: throwMetric, Type: rtnl.RouteThrow})
+			}
+		}
+	}
+	for index := range routes {
+		routes[index].Protocol = routeProtocol
+	}
+	return routes
+}
+
+// listLocalRoutes returns the routes of localTable.
+func (g *Guard) listLocalRoutes(host *hostState) (routes []rtnl.Route) {
+	own, remote, ranges := newPrefixSet(g.Inventory.listOwnPrefixes()), newPrefixSet(g.Inventory.Remote), g.findLocalRanges()
+	for _, local := range g.Local {
+		if !ranges[local.Prefix].IsValid() {
+			continue
+		}
 		routes = append(routes, rtnl.Route{Table: localTable, Prefix: local.Prefix, Metric: discardMetric, Type: rtnl.RouteUnreachable})
 		// The rule for the prefix refuses a default route, because no length tells a LAN's from an uplink's. Nor does it find
 		// a route behind a longer one to the device. So those need a copy, which the kernel deletes with its interface.
@@ -178,52 +245,17 @@ func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
 			})
 		}
 	}
-	localPrefixes = config.SortPrefixes(localPrefixes)
-	groups := g.groupRemotePrefixes()
-	for table, prefixes := range groups {
-		// Unlike an unreachable route, a blackhole lets a connection attempt during a restart succeed on its retry.
-		for _, prefix := range prefixes {
-			routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: discardMetric, Type: rtnl.RouteBlackhole})
-		}
-		discarded := newPrefixSet(prefixes)
-		for _, prefix := range localPrefixes {
-			if discarded.findCovering(prefix).IsValid() {
-				routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: throwMetric, Type: rtnl.RouteThrow})
-			}
-		}
-	}
-	if host.device.IsUp {
-		routes = append(routes, g.listDeviceRoutes(host, groups)...)
-	}
-	for index := range routes {
-		routes[index].Protocol = routeProtocol
-	}
 	return routes
 }
 
-func (g *Guard) listDeviceRoutes(host *hostState, groups map[uint32][]netip.Prefix) (routes []rtnl.Route) {
+// selectRouteTargets returns nil unless host has a device that is up.
+func (g *Guard) selectRouteTargets(host *hostState) map[rtnl.Family]routeTarget {
+	if !host.device.IsUp {
+		return nil
+	}
 	site, remote := newPrefixSet(g.Inventory.Site), newPrefixSet(g.Inventory.Remote)
-	sources := map[rtnl.Family]netip.Addr{
-		rtnl.IPv4: host.selectSource(rtnl.IPv4, site, remote),
-		rtnl.IPv6: host.selectSource(rtnl.IPv6, site, remote),
+	return map[rtnl.Family]routeTarget{
+		rtnl.IPv4: {source: host.selectSource(rtnl.IPv4, site, remote), linkIndex: host.device.Index},
+		rtnl.IPv6: {source: host.selectSource(rtnl.IPv6, site, remote), linkIndex: host.device.Index},
 	}
-	nextHops := []rtnl.NextHop{{LinkIndex: host.device.Index}}
-	for table, prefixes := range groups {
-		for _, prefix := range prefixes {
-			if !remote.members[prefix] {
-				continue
-			}
-			route := rtnl.Route{
-				Table: table, Prefix: prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast,
-				Source: sources[rtnl.GetFamily(prefix)], NextHops: nextHops,
-			}
-			routes = append(routes, route)
-			// A routing daemon announces the main table to the LAN. The other prefixes would capture the underlay there.
-			if table == exclusiveTable {
-				route.Table = rtnl.MainTable
-				routes = append(routes, route)
-			}
-		}
-	}
-	return routes
 }

@@ -19,6 +19,8 @@ const (
 	CauseRouteInstallation  Cause = "route_installation"
 	CauseForeignRule        Cause = "foreign_rule"
 	CauseHostFirewall       Cause = "host_firewall"
+	CauseLANSetting         Cause = "lan_setting"
+	CauseAddressOverlap     Cause = "address_overlap"
 	CauseLANUnreachable     Cause = "lan_unreachable"
 	CauseDisk               Cause = "disk"
 	CauseGuardFile          Cause = "guard_file"
@@ -30,8 +32,8 @@ const (
 // Causes lists every Cause. One that can explain another precedes it.
 var Causes = []Cause{
 	CauseRevoked, CauseDuplicateKey, CauseForwardingDisabled, CauseStrictRPFilter, CauseAcceptRA, CauseRouteInstallation,
-	CauseForeignRule, CauseHostFirewall,
-	CauseLANUnreachable, CauseDisk, CauseGuardFile, CauseEndpointMismatch, CauseCatchingUp, CauseNoPeer,
+	CauseLANSetting, CauseForeignRule, CauseHostFirewall,
+	CauseLANUnreachable, CauseAddressOverlap, CauseDisk, CauseGuardFile, CauseEndpointMismatch, CauseCatchingUp, CauseNoPeer,
 }
 
 // Problem is a fault that is present.

@@ -17,13 +17,13 @@ import (
 
 // Link is the state of one network interface.
 type Link struct {
-	Name       string
-	Index      int
-	Group      uint32
-	IsUp       bool // administratively up, with a carrier
-	IsLoopback bool
-	IsDummy    bool           // a dummy interface or a bridge without ports, which holds addresses but carries no packet
-	Addresses  []netip.Prefix // each with the length of its subnet
+	Name          string
+	Index         int
+	Group         uint32
+	IsUp          bool // administratively up, with a carrier
+	IsLoopback    bool
+	MacvlanParent int            // the index of the interface below a macvlan, or 0
+	Addresses     []netip.Prefix // each with the length of its subnet
 
 	carrierIndexes []int // for a CarrierPoller
 }
@@ -115,8 +115,10 @@ func ReadLinks() ([]Link, error) {
 		links[index] = Link{
 			Name: attributes.Name, Index: attributes.Index, Group: attributes.Group, Addresses: addressesByLink[attributes.Index],
 			IsUp: attributes.Flags&upFlags == upFlags && stack.hasCarrier(attributes.Index, 0), IsLoopback: attributes.Flags&net.FlagLoopback != 0,
-			IsDummy:        device.Type() == "dummy" || device.Type() == "bridge" && stack.lowerIndexes[attributes.Index] == nil,
 			carrierIndexes: stack.listCarrierIndexes(attributes.Index, 0),
+		}
+		if device.Type() == "macvlan" && attributes.NetNsID < 0 {
+			links[index].MacvlanParent = attributes.ParentIndex
 		}
 	}
 	return links, nil

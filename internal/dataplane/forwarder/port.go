@@ -22,6 +22,8 @@ const (
 	neighborCountInterval = 25 * time.Millisecond
 	// neighborCountLifetime is the age from which a count of such next hops is void. One is assumed until the next count.
 	neighborCountLifetime = time.Second
+	// segmentationRetryCount is the number of messages after which refused segmentation is tried again, because a route or a device can change.
+	segmentationRetryCount = 256
 )
 
 // port is the sending side of one uplink's data sockets. It is safe for concurrent use.
@@ -74,6 +76,8 @@ func (p *port) countUnresolvedNeighbors() (count int64) {
 type portWriter struct {
 	port   *port
 	writer *udp.Writer
+	// The next unsegmentedCount messages with segments of refusedSegmentSize or more are sent as single datagrams.
+	refusedSegmentSize, unsegmentedCount int
 }
 
 func (w *portWriter) setPort(current *port) {
@@ -94,15 +98,25 @@ func (w *portWriter) hasRoom(now mesh.Time) bool {
 // writeMessage returns an error unless the kernel accepted every datagram of message.
 func (w *portWriter) writeMessage(message udp.Message) error {
 	w.port.queue.countMessage(len(message.Payload))
+	isSegmented := len(message.Payload) > message.SegmentSize
+	if isSegmented && w.unsegmentedCount > 0 && message.SegmentSize >= w.refusedSegmentSize {
+		w.unsegmentedCount--
+		return w.writeDatagrams(message)
+	}
 	w.writer.Write(message)
 	err := w.writer.Flush()
 	// The kernel refuses to segment above the interface's MTU, and on some devices without checksum offload.
-	isSegmented := len(message.Payload) > message.SegmentSize
 	if isSegmented && (errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EIO)) {
-		for len(message.Payload) > 0 {
-			w.writer.Write(message.TakeDatagram())
+		if err = w.writeDatagrams(message); err == nil {
+			w.refusedSegmentSize, w.unsegmentedCount = message.SegmentSize, segmentationRetryCount
 		}
-		err = w.writer.Flush()
 	}
 	return err
+}
+
+func (w *portWriter) writeDatagrams(message udp.Message) error {
+	for len(message.Payload) > 0 {
+		w.writer.Write(message.TakeDatagram())
+	}
+	return w.writer.Flush()
 }

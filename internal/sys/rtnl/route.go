@@ -74,18 +74,19 @@ func (r Route) Equal(other Route) bool {
 
 // ListRoutes returns the IPv4 and IPv6 routes of one table.
 func (c *Conn) ListRoutes(table uint32) ([]Route, error) {
-	return c.ListMatchingRoutes(table, func(netip.Prefix) bool { return true })
+	return c.ListMatchingRoutes(table, func(Route) bool { return true })
 }
 
-// ListMatchingRoutes is ListRoutes for the prefixes that isMatch accepts. The other routes take no memory.
-func (c *Conn) ListMatchingRoutes(table uint32, isMatch func(netip.Prefix) bool) ([]Route, error) {
+// ListMatchingRoutes is ListRoutes for the routes that isMatch accepts. The others take no memory.
+// isMatch sees no next hop of a next hop object, and sees routes again if the dump is repeated.
+func (c *Conn) ListMatchingRoutes(table uint32, isMatch func(Route) bool) ([]Route, error) {
 	var routes []Route
 	for _, family := range []Family{IPv4, IPv6} {
 		filter := &message{header: unix.RtMsg{Family: uint8(family)}}
 		filter.addUint32(unix.RTA_TABLE, table)
 		found, err := dumpEntries(c, unix.RTM_GETROUTE, filter, func(data []byte) (Route, bool) {
 			route, ok := parseRoute(data)
-			return route, ok && route.Table == table && GetFamily(route.Prefix) == family && isMatch(route.Prefix)
+			return route, ok && route.Table == table && GetFamily(route.Prefix) == family && isMatch(route)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("list the routes of table %d: %w", table, err)

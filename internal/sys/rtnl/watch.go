@@ -2,7 +2,9 @@ package rtnl
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"syscall"
@@ -23,26 +25,50 @@ const (
 	RetryInterval = time.Second
 )
 
-// WatchChanges returns a channel that receives a value after any change of a link or an address. If tables
-// is not empty, changes of rules and of routes in those tables count too. Changes are merged while the receiver is busy.
-// The receiver is expected to read the whole state, so a notification that the kernel drops loses no information.
+// WatchChanges returns a channel that receives a value after any change of a link or an address. Changes are merged while the
+// receiver is busy. The receiver is expected to read the whole state, so a notification that the kernel drops loses no information.
 // While no socket can be opened or read, the channel receives a value every RetryInterval. It is closed when ctx is done.
-func WatchChanges(ctx context.Context, tables ...uint32) <-chan struct{} {
-	groups := uint32(linkGroups)
-	if len(tables) > 0 {
-		groups |= routingGroups
-	}
-	return watchGroups(ctx, unix.NETLINK_ROUTE, groups, func(notification []byte) bool { return !isRouteOfOtherTable(notification, tables) })
+func WatchChanges(ctx context.Context) <-chan struct{} {
+	return watchGroups(ctx, subscription{protocol: unix.NETLINK_ROUTE, groups: linkGroups}, func([]byte) bool { return true })
+}
+
+// WatchRoutingChanges is WatchChanges for the rules and the routes in tables too, except for the changes that ignored make.
+func WatchRoutingChanges(ctx context.Context, tables []uint32, ignored ...*Conn) <-chan struct{} {
+	return watchGroups(ctx, subscription{unix.NETLINK_ROUTE, linkGroups | routingGroups, ignored},
+		func(notification []byte) bool { return !isRouteOfOtherTable(notification, tables) })
 }
 
 // WatchFilterChanges is WatchChanges for every table of nftables.
 func WatchFilterChanges(ctx context.Context) <-chan struct{} {
-	return watchGroups(ctx, unix.NETLINK_NETFILTER, 1<<(unix.NFNLGRP_NFTABLES-1), func([]byte) bool { return true })
+	return watchGroups(ctx, subscription{protocol: unix.NETLINK_NETFILTER, groups: 1 << (unix.NFNLGRP_NFTABLES - 1)}, func([]byte) bool { return true })
 }
 
-func watchGroups(ctx context.Context, protocol int, groups uint32, isRelevant func(notification []byte) bool) <-chan struct{} {
+type subscription struct {
+	protocol int
+	groups   uint32
+	ignored  []*Conn
+}
+
+// attachFilter makes the kernel drop the ignored notifications, which could otherwise overflow the socket's buffer.
+func (s subscription) attachFilter(descriptor int) error {
+	const portIDOffset = 12 // of struct nlmsghdr
+	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: portIDOffset}}
+	for index, conn := range s.ignored {
+		portID, err := conn.sockets[unix.NETLINK_ROUTE].Socket.GetPid()
+		if err != nil {
+			return err
+		}
+		// The program loads a big-endian word, and the header has the host's byte order.
+		loadedID := binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, portID))
+		program = append(program, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: loadedID, Jt: uint8(len(s.ignored) - index)})
+	}
+	program = append(program, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32}, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K})
+	return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
+func watchGroups(ctx context.Context, s subscription, isRelevant func(notification []byte) bool) <-chan struct{} {
 	changes := make(chan struct{}, 1)
-	socket, err := subscribeToGroups(protocol, groups)
+	socket, err := s.openSocket()
 	go func() {
 		defer close(changes)
 		for {
@@ -54,7 +80,7 @@ func watchGroups(ctx context.Context, protocol int, groups uint32, isRelevant fu
 				return
 			case <-time.After(RetryInterval):
 			}
-			socket, err = subscribeToGroups(protocol, groups)
+			socket, err = s.openSocket()
 			if len(changes) == 0 {
 				changes <- struct{}{}
 			}
@@ -63,12 +89,12 @@ func watchGroups(ctx context.Context, protocol int, groups uint32, isRelevant fu
 	return changes
 }
 
-func subscribeToGroups(protocol int, groups uint32) (*os.File, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)
+func (s subscription) openSocket() (*os.File, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, s.protocol)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Bind(descriptor, &unix.SockaddrNetlink{Groups: groups}); err != nil {
+	if err := errors.Join(s.attachFilter(descriptor), unix.Bind(descriptor, &unix.SockaddrNetlink{Groups: s.groups})); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	return os.NewFile(uintptr(descriptor), "netlink"), nil

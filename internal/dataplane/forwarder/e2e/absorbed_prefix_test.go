@@ -6,7 +6,7 @@ import (
 
 func TestRemovedPrefixWithinACleartextRouteStaysGuardedUntilReleased(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, meshOptions{})
+	m := newMesh(t, meshOptions{lacksAddressSpace: true})
 	hub := m.sites[1]
 	hub.settings["forwarder"] = "{enabled: true, cleartext_routes: [{prefix: 10.0.0.0/8, interface: mpls}, {prefix: 'fd00::/8', interface: mpls}]}"
 	m.startDaemons()

@@ -106,7 +106,7 @@ func TestNoCleartextWhileTheGatewayIsDown(t *testing.T) {
 
 func TestNoCleartextAtBootWithAnEmptyDataDirectory(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := startMeshWithoutAddressSpace(t)
 	m.addLaterPrefixes()
 	m.countCleartext()
 	m.rebootWithoutData(m.client)
@@ -174,7 +174,7 @@ func TestCrashAfterAnEditLeavesItsPrefixesGuarded(t *testing.T) {
 	if _, err := exec.LookPath("strace"); err != nil {
 		t.Skipf("delaying a system call requires strace: %v", err)
 	}
-	m := newMesh(t, meshOptions{})
+	m := newMesh(t, meshOptions{lacksAddressSpace: true})
 	// Each write of the guard file takes 2 s, as on a busy disk.
 	m.client.commandPrefix = fmt.Sprintf("strace -D -f --seccomp-bpf -o /dev/null -P %q -e trace=/^rename -e inject=/^rename:delay_enter=2s",
 		filepath.Join(m.client.directory, "data-guard", "guard.json"))

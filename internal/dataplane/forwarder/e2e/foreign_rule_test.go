@@ -92,8 +92,9 @@ func TestHarmlessForeignRulesKeepTheSiteReady(t *testing.T) {
 	}
 	m.waitForPing(m.client.host, serverIPv4)
 
-	// An administrator saves the whole ruleset, and loads it again.
-	m.client.gateway.runScript(`saved=$(nft list ruleset); printf 'flush ruleset\n%%s\n' "$saved" | nft --file -`)
+	// An administrator saves the ruleset, and loads it again. The kernel refuses a file that has the locked table.
+	m.client.gateway.runScript(`saved=$(nft list ruleset | sed '/^table inet pathmesh_locked/,/^}/d')
+		printf 'flush ruleset\n%%s\n' "$saved" | nft --file -`)
 	m.client.gateway.runScript("nft flush ruleset")
 	waitUntil(t, "the repair of the filter", func() bool { return m.client.gateway.tryScript("nft list table inet pathmesh") })
 	_ = m.client.daemon.stopWithSignal(os.Kill)
@@ -103,6 +104,7 @@ func TestHarmlessForeignRulesKeepTheSiteReady(t *testing.T) {
 func TestForeignRuleUnderADefaultRouteToAHub(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t)
+	m.submitEdit(m.server, "address-space add 198.18.0.0/16")
 	m.submitEdit(m.server, "site set site-1 prefixes=10.0.1.0/24,fd00:1::/64,0.0.0.0/0,::/0,198.18.0.0/16 --allow all")
 	waitUntil(t, "the guard of the default route", func() bool {
 		return strings.Contains(m.client.gateway.runScript("ip -6 route show table all"), "blackhole default")

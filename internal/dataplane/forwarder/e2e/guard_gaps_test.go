@@ -53,7 +53,7 @@ func (s *testSite) isolateStateDirectory() (locationDirectory string) {
 
 func TestNoCleartextAtBootWithAMistakeInTheSettings(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, meshOptions{})
+	m := newMesh(t, meshOptions{lacksAddressSpace: true})
 	locationDirectory := m.client.isolateStateDirectory()
 	m.startDaemons()
 	m.addLaterPrefixes()
@@ -123,7 +123,7 @@ func TestNoCleartextThroughAFormerUplink(t *testing.T) {
 			}
 			m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64,10.9.0.0/24")
 			waitUntil(t, "a pass of the installer after the change", func() bool {
-				return strings.Contains(m.client.gateway.runScript("ip route show table 7470"), "10.9.0.0/24 dev")
+				return strings.Contains(m.client.gateway.runScript("ip route"), "10.9.0.0/24 dev")
 			})
 			m.checkNoCleartext("after the change")
 			_ = m.client.daemon.stopWithSignal(os.Kill)
@@ -197,7 +197,7 @@ func TestICMPErrorsToALANHostLeaveByNoUplink(t *testing.T) {
 
 func TestNoCleartextAtBootAfterTheGuardFileHasMovedBack(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, meshOptions{})
+	m := newMesh(t, meshOptions{lacksAddressSpace: true})
 	m.client.isolateStateDirectory()
 	m.startDaemons()
 	defaultSettings := m.client.settings["forwarder"]

@@ -12,7 +12,9 @@ func TestReadinessNamesALegacyFirewallThatBlocksTheLAN(t *testing.T) {
 	if _, err := exec.LookPath("iptables-legacy"); err != nil {
 		t.Skipf("this test requires iptables-legacy: %v", err)
 	}
-	m := startMesh(t)
+	m := newMesh(t, meshOptions{})
+	m.sites[1].settings["lan"] = "[{interface: lan}, {interface: vrrp}]"
+	m.startDaemons()
 	m.waitForPing(m.client.host, serverIPv6)
 	// The hosts of this site send to a VRRP address on an interface of its own, which its firewall accepts.
 	vrrpSite := m.sites[1]

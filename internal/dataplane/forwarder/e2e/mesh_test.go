@@ -50,6 +50,8 @@ type meshOptions struct {
 	isFlooded bool
 	// policies follow the policy "voice".
 	policies []policy.Spec
+	// lacksAddressSpace gives the mesh none, as after an upgrade. So does a feature level that has no such field.
+	lacksAddressSpace bool
 	// featureLevel replaces the value of the flag.
 	featureLevel config.FeatureLevel
 }
@@ -70,6 +72,14 @@ type testMesh struct {
 func startMesh(tb testing.TB) *testMesh {
 	tb.Helper()
 	m := newMesh(tb, meshOptions{})
+	m.startDaemons()
+	return m
+}
+
+// startMeshWithoutAddressSpace is startMesh for a mesh whose gateways guard only the prefixes that they know.
+func startMeshWithoutAddressSpace(tb testing.TB) *testMesh {
+	tb.Helper()
+	m := newMesh(tb, meshOptions{lacksAddressSpace: true})
 	m.startDaemons()
 	return m
 }
@@ -117,12 +127,17 @@ func (m *testMesh) startDaemons() {
 }
 
 func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
+	m.featureLevel = cmp.Or(options.featureLevel, config.FeatureLevel(*featureLevel))
 	inventory := newInventory(options)
+	if m.featureLevel >= config.LevelAddressSpace && !options.lacksAddressSpace {
+		for _, text := range []string{"10.0.0.0/8", "172.16.0.0/12", "fd00::/8"} {
+			inventory.AddressSpace = append(inventory.AddressSpace, netip.MustParsePrefix(text))
+		}
+	}
 	if options.editInventory != nil {
 		options.editInventory(&inventory)
 	}
 	voiceMatch := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}
-	m.featureLevel = cmp.Or(options.featureLevel, config.FeatureLevel(*featureLevel))
 	genesis, err := config.NewGenesisAtLevel(m.featureLevel, inventory,
 		append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
 	if err == nil {

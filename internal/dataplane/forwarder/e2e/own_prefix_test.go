@@ -7,7 +7,7 @@ import (
 
 func TestGatewaysPacketsForItsOwnPrefixLeaveByNoUplink(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := startMeshWithoutAddressSpace(t)
 	m.countCleartext()
 	gateway := m.client.gateway
 	gateway.startStreams("10.0.6.2", "fd00:6::2")

@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,17 +16,28 @@ var packagingDirectory = flag.String("packaging", "../../../../packaging", "dire
 // mockSystemctl replaces systemctl and deb-systemd-invoke. It records its calls, and fails to start the gateway.
 const mockSystemctl = `#!/bin/sh
 echo "$*" >> /etc/systemctl.log
-case "$*" in *start*pathmesh*) exit 1 ;; esac
+case "$*" in *start*pathmesh* | *is-active*pathmesh*) exit 1 ;; esac
 `
 
-// runMaintainerScript runs a script of the package on the client's gateway. In its mount namespace, root has /etc and /var/lib.
-func (m *testMesh) runMaintainerScript(root, script, arguments string) {
+// runInPackageRoot runs script on the client's gateway. In its mount namespace, root has /etc, /run and /var/lib, and adds its files to /usr.
+func (m *testMesh) runInPackageRoot(root, script string) {
 	m.tb.Helper()
 	m.client.gateway.runScript(`exec unshare --mount sh -ec '
-		mount --bind %[1]q/etc /etc; mkdir -p %[1]q/state; mount --bind %[1]q/state /var/lib
-		for directory in /run /var/log; do mount -t tmpfs tmpfs $directory; done
-		mkdir -p /run/systemd/system
-		PATH=%[1]q/bin:$PATH sh %[2]q %[3]s'`, root, filepath.Join(*packagingDirectory, script), arguments)
+		cd %[1]q; mkdir -p state run/systemd/system; mount -t overlay -o ro,lowerdir=usr:/usr overlay /usr
+		mount --bind etc /etc; mount --bind state /var/lib; mount --bind run /run; mount -t tmpfs tmpfs /var/log
+		PATH=%[1]q/bin:$PATH; %[2]s'`, root, script)
+}
+
+func (m *testMesh) runMaintainerScript(root, script, arguments string) {
+	m.tb.Helper()
+	m.runInPackageRoot(root, fmt.Sprintf("sh packaging/%s %s", script, arguments))
+}
+
+// startGuardUnit does what systemd does with the commands of the unit file at path.
+func (m *testMesh) startGuardUnit(root, path string) {
+	m.tb.Helper()
+	m.runInPackageRoot(root, fmt.Sprintf(`run() { $(sed -n "s/^$1=+*//p" %s); }
+		if run ExecStart; then run ExecStartPost; else export SERVICE_RESULT=exit-code; run ExecStopPost; fi`, path))
 }
 
 // createPackageRoot returns the files of a host on which an administrator has created the group, but not the account.
@@ -43,23 +55,49 @@ func (m *testMesh) createPackageRoot() string {
 			m.tb.Fatal(err)
 		}
 	}
-	m.client.gateway.runScript("cd %q; ln -s %q bin/pathmesh; mkdir etc/pathmesh; cp %q etc/pathmesh",
-		root, m.program, m.writeSettings(m.client))
+	m.client.gateway.runScript(`cp -r %q %q/packaging; cd %[2]q; mkdir etc/pathmesh; cp %[3]q etc/pathmesh
+		install -D %[4]q usr/bin/pathmesh
+		sed -n 's/.*{src: \(packaging[^,]*\), dst: .\([^,}]*\).*/install -D \1 \2/p' packaging/nfpm.yaml | sh -e`,
+		*packagingDirectory, root, m.writeSettings(m.client), m.program)
 	return root
 }
 
-func TestPackageGuardsUntilItIsRemoved(t *testing.T) {
-	t.Parallel()
+func newMeshForPackage(t *testing.T) *testMesh {
 	for _, program := range []string{"unshare", "useradd"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("the package's scripts require %s: %v", program, err)
 		}
 	}
 	m := newMesh(t, meshOptions{})
+	if !m.underlay.tryScript("unshare --mount mount -t overlay -o ro,lowerdir=%q:/usr overlay /usr", m.directory) {
+		t.Skip("this test requires the file system overlay")
+	}
 	m.countCleartext()
+	return m
+}
+
+func TestFailedGuardUnitStopsForwarding(t *testing.T) {
+	t.Parallel()
+	const unit = "/usr/lib/systemd/system/pathmesh-guard.service"
+	m := newMeshForPackage(t)
+	root := m.createPackageRoot()
+	m.client.gateway.runScript("cd %q; mv site.key lost.key", m.client.directory)
+	m.startGuardUnit(root, unit)
+	m.client.host.startStreams(serverIPv4, serverIPv6)
+	m.checkNoCleartext("without the guard")
+	m.client.gateway.runScript("cd %q; mv lost.key site.key", m.client.directory)
+	m.startGuardUnit(root, unit)
+	m.startDaemons()
+	m.waitForPing(m.client.host, serverIPv6)
+	m.checkNoCleartext("after the unit has succeeded")
+}
+
+func TestPackageGuardsUntilItIsPurged(t *testing.T) {
+	t.Parallel()
+	m := newMeshForPackage(t)
 	root := m.createPackageRoot()
 	m.runMaintainerScript(root, "postinst", "configure")
-	m.client.host.startStreams(serverIPv4, serverIPv6)
+	stopStreams := m.client.host.startStreams(serverIPv4, serverIPv6)
 	m.checkNoCleartext("after the installation")
 	m.runMaintainerScript(root, "prerm", "upgrade 2")
 	m.runMaintainerScript(root, "postrm", "upgrade 2")
@@ -67,9 +105,21 @@ func TestPackageGuardsUntilItIsRemoved(t *testing.T) {
 	m.checkNoCleartext("after an upgrade whose restart failed")
 
 	m.runMaintainerScript(root, "prerm", "remove")
+	m.client.gateway.runScript("rm -r %q/usr/*", root)
 	m.runMaintainerScript(root, "postrm", "remove")
+	m.checkNoCleartext("after the removal")
+	stopStreams()
+	m.client.resetRouting()
+	m.startGuardUnit(root, "/etc/systemd/system/multi-user.target.wants/pathmesh-guard.service")
+	m.client.host.startStreams(serverIPv4, serverIPv6)
+	m.checkNoCleartext("after the next boot")
+
+	m.runMaintainerScript(root, "postrm", "purge")
 	m.client.checkGuardIsRemoved()
-	m.checkHostTraffic("after the removal")
+	m.checkHostTraffic("after the purge")
+	if files := m.client.gateway.runScript("cd %q; find etc/systemd state ! -type d", root); files != "" {
+		t.Errorf("the purge left these files:\n%s", files)
+	}
 	calls := m.client.gateway.runScript("cat %q/etc/systemctl.log", root)
 	if !strings.Contains(calls, "restart pathmesh.service") || !strings.Contains(calls, "stop pathmesh.service") ||
 		strings.Contains(calls, "disable") {

@@ -23,7 +23,7 @@ func (m *testMesh) rebootWithoutData(site *testSite) {
 
 func TestRemovedPrefixesStayGuardedUntilReleased(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := startMeshWithoutAddressSpace(t)
 	// This site skips the versions that have the later prefixes.
 	laggingSite := m.sites[privateOnlySite]
 	_ = laggingSite.daemon.stopWithSignal(os.Kill)

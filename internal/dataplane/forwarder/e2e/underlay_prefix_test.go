@@ -14,7 +14,7 @@ var uplinkSettings = map[string]string{
 }
 
 func newMeshWithClientUplinks(t *testing.T, uplinks string) *testMesh {
-	m := newMesh(t, meshOptions{})
+	m := newMesh(t, meshOptions{lacksAddressSpace: true})
 	m.client.settings["uplinks"] = uplinks
 	m.client.gateway.runScript("ip route add default via 198.19.6.1") // metric 0, as dhclient installs it
 	return m
@@ -105,7 +105,9 @@ func TestPrefixThatCoversTheUnderlay(t *testing.T) {
 
 func TestLocalRouteWithinARemotePrefix(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := newMesh(t, meshOptions{})
+	m.client.settings["lan"] = "[{interface: lan}, {interface: management}]"
+	m.startDaemons()
 	management := newNamespace(t)
 	m.client.gateway.connectTo(management, "management", "gateway")
 	management.runScript(`ip address add 10.200.0.2/24 dev gateway; ip route add default via 10.200.0.1

@@ -33,9 +33,9 @@ func TestNoCleartextWhileAWildcardPortTakesTheLANsDefaultRoute(t *testing.T) {
 	checkGatewayPackets("with a backup route through the LAN")
 
 	m.client.gateway.runScript("ip route add 0.0.0.0/0 via 10.0.6.2 metric 1; ip route delete default via 198.19.6.1 metric 0")
-	waitUntil(t, "the LAN among the uplinks", func() bool { return m.client.gateway.tryScript("ip rule | grep 'oif lan'") })
+	m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64,10.9.0.0/24")
+	waitUntil(t, "a pass after the change", func() bool { return m.client.gateway.runScript("ip route show 10.9.0.0/24") != "" })
 	checkGatewayPackets("with the LAN's route preferred")
-	m.waitForStatus(m.client, "set that uplink's interface")
 	m.waitForPing(m.client.host, "10.0.6.1")
 	m.waitForPing(m.client.host, "fd00:6::1")
 
