@@ -104,7 +104,9 @@ func newMesh(tb testing.TB, options meshOptions) *testMesh {
 		nft 'add table inet faults; add chain inet faults transit { type filter hook forward priority 0; }'`, internetIPv4, internetIPv6)
 	m.sites = make([]*testSite, 1+siteCount+options.extraSiteCount)
 	for site := range m.writeGenesis(options).Sites() {
-		m.sites[site.ID] = m.createSite(site)
+		if int(site.ID) < len(m.sites) { // The sites that editInventory adds have no gateway.
+			m.sites[site.ID] = m.createSite(site)
+		}
 	}
 	m.client, m.server = m.sites[clientSite], m.sites[serverSite]
 	return m

@@ -110,7 +110,7 @@ func (m *testMesh) startDaemon(site *testSite) {
 	if site.id%2 == 0 {
 		program = cmp.Or(*evenProgram, program)
 	}
-	if program != m.program {
+	if program != m.program || config.FeatureLevel(*featureLevel) < config.LevelAddressSpace && *gatewayProgram != "" {
 		delete(site.settings, "lan") // The previous release refuses it, and the next start migrates.
 	}
 	daemon := site.gateway.startScript("exec %s %q run --config %q", site.commandPrefix, program, m.writeSettings(site))
