@@ -115,8 +115,7 @@ func BenchmarkLargeInventory(b *testing.B) {
 		_ = m.client.daemon.stopWithSignal(syscall.SIGTERM)
 		startTime := time.Now()
 		m.startDaemon(m.client)
-		for !m.client.host.tryScript("ping -n -c 1 -W 0.05 %s", serverIPv4) && time.Since(startTime) < time.Minute {
-		}
+		waitUntil(b, "an echo reply", func() bool { return m.client.host.tryScript("ping -n -c 1 -W 0.02 %s", serverIPv4) })
 		record("restart-ms", time.Since(startTime).Seconds()*1000)
 	}
 	for unit, value := range worstValues {
