@@ -38,6 +38,7 @@ func TestUplinkBehindNATLeavesABlockedSourcePort(t *testing.T) {
 				inventory.Sites[internetOnlySite-1].Uplinks[0].Metered = isMetered
 				// The guard must exempt the tunnels from this prefix on any port.
 				inventory.Sites[0].Prefixes = append(inventory.Sites[0].Prefixes, netip.MustParsePrefix("198.18.0.0/15"))
+				inventory.AddressSpace = append(inventory.AddressSpace, netip.MustParsePrefix("198.18.0.0/15"))
 			}})
 			m.startDaemons()
 			site := m.sites[internetOnlySite]
