@@ -59,7 +59,7 @@ func (i *routeImporter) applyRoutes(now mesh.Time, g *gateway.Gateway) {
 // watchTable keeps the last routes that it could read.
 func (i *routeImporter) watchTable(ctx context.Context) error {
 	table := i.daemon.settings.Routes.ImportTable
-	changes := rtnl.WatchChanges(ctx, table)
+	changes := rtnl.WatchRoutingChanges(ctx, []uint32{table})
 	for ctx.Err() == nil {
 		var retry <-chan time.Time
 		if routes, err := readImportTable(i.daemon.settings); err != nil {
