@@ -23,7 +23,9 @@ func TestRefusedSegmentationIsRemembered(t *testing.T) {
 	}
 	defer socket.Close()
 	// The kernel does not segment for a socket without checksums.
-	if err := socket.Control(func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1) }); err != nil {
+	if err := socket.Control(func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)
+	}); err != nil {
 		t.Fatal(err)
 	}
 	var writer portWriter
