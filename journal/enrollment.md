@@ -1,25 +1,44 @@
 # Planned sites and enrollment
 
 **Problem.** A rollout needed 3,000 keys before the import. With placeholder keys, a trial's single `fleet` query made a replica send 12 MB, and reported six shared faults.
+A trial (by a model) then counted 12 steps and two file transfers for each site, and as many for a hardware swap.
 
-A site may now lack its key. With 2,992 such sites, all eight gateways together sent 34 kB during a fleet query, probes included (simulated).
+A site may lack its key. With 2,992 such sites, all eight gateways together sent 34 kB during a fleet query, probes included (simulated).
 A key cannot be removed again, so no component meets a peer that becomes planned under its flows.
 
-The alternatives below were rejected by argument, and not built.
+Enrollment was first built in 5ccd30b, removed from release 0.3, which held fixes alone, and brought back at feature level 5. The alternatives below were rejected by argument, unless they name that commit.
 
 | Question | Built | Rejected |
 |---|---|---|
 | What authorizes the key? | A grant that the operator signs, and that the edit carries | A token's hash in the inventory: issuing needs a quorum and a version, and a revert could bring it back |
 | What makes it work once? | The grant names a digest of the site's ID, key and a counter | The edit ID alone, which replicas forget after 100,000 edits. A list of used tokens: 64 bytes a site in every snapshot |
-| The edit's ID | Derived from the token, so it adds at most one outcome to the log | From the token and the new key: an expired token could then evict all outcomes with refusals |
-| Expiry | The leader's clock, before the log; its refusal is committed | In `Config.Apply`, where replicas would disagree |
+| Who refuses a bad token? | The hub, from its own version. The leader logs no refusal | A committed refusal under an ID derived from the token (5ccd30b): it cannot cover edits that combine tokens, and it burned a token for a mistake of the machine |
+| Expiry | The clocks of the hub and the leader, before the log | In `Config.Apply`, where replicas would disagree |
 | Transport | The hub's UDP port, with sender ID 0 | TCP, which needs another firewall rule. The mesh's transport, which needs a configuration first |
 | Trust in the fetched version | Three replicas' signatures, by keys in the token | The hub's word: a relay could then forge a new site's configuration |
+| Rate limits | A keyed tag, then a limit for each source, then a total | Only a total (5ccd30b): 50 junk packets a second from anyone stopped all enrollments |
+| The token's text | Base 32 with its length and a checksum, so wrapping, quoting and case do not matter | Base 64 (5ccd30b): shorter by a fifth, but a CSV row or a trailing word made it invalid |
 
-The leader reviews one inventory edit at a time, so each hub submits two at a time and keeps the queue.
-300 concurrent machines enrolled in 17.8 s into 3,000 sites, with 2% loss and a restart of one hub (five real gateways in one process on loopback, loaded machine, one run).
+## 3,000 at once
 
-## Removed before its release
+`go test ./internal/daemon -run XXX -bench Rollout -benchtime 1x`: five real gateways and 3,000 enrolling clients in one process on loopback, with real sockets and disks.
+The hubs' uplinks state 1 Gbit/s, clients lose 2% of what they receive, and the leader restarts after the first commit. Four cores of a shared AMD EPYC machine.
 
-Enrollment by token and its runbooks are in 5ccd30b, and were removed again: this release is for correctness alone, no fix depended on them,
-and they added an unauthenticated entry point to every hub. Planned sites stay, because they fix the false reports of `fleet`.
+| | Half / 90% / last, s | Versions | CPU, s | Runs |
+|---|---|--:|--:|--:|
+| One edit for each enrollment, one in progress for each hub | 76 / 150 / 171 | 3,000 | 421 | 1 |
+| Up to 64 in an edit, snapshots not compressed | 26 / 42 / 49 | 53 | 86 | 1 |
+| **Kept:** also compressed | RESULTS |
+
+An edit costs time in proportion to the inventory, at the leader and then at every running gateway, so combining them matters more in a real rollout than here.
+A refused edit is halved until its cause is alone. The hub's own checks make that rare.
+
+What remains is the hubs' share for downloads, 40 Mbit/s on each uplink, and a window of 16 chunks. The clients' decoding takes most of the CPU time.
+
+**Not measured.** The clients do not start gateways afterwards, so the load of 3,000 first boots is missing, and loopback has no delay: a download takes about ten round trips.
+The lab has no planned sites yet.
+
+## Open
+
+- A sender who has seen one handshake and can forge many source addresses uses up a hub's 100 handshakes a second. A cookie would end that.
+- An enrollment that commits in the second in which its token expires may be reported as expired by another hub. A new token repairs that.

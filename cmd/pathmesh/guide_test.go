@@ -32,10 +32,15 @@ func readTextFile(t *testing.T, path string) string {
 	return string(data)
 }
 
-func readGuideSteps(t *testing.T) (steps []string) {
+func readGuideSteps(t *testing.T) []string {
+	t.Helper()
+	return readPageSteps(t, "deployment.md")
+}
+
+func readPageSteps(t *testing.T, page string) (steps []string) {
 	t.Helper()
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readTextFile(t,
-		"../../docs/guide/deployment.md"), -1) {
+		"../../docs/guide/"+page), -1) {
 		steps = append(steps, match[1])
 	}
 	return steps
