@@ -94,7 +94,7 @@ func newPathQuality(path mesh.Path, state probe.State, sampleCount int, metrics 
 
 func getMonitorQuality(now mesh.Time, monitor *probe.Monitor) PathQuality {
 	estimate := monitor.Estimate(now)
-	return newPathQuality(monitor.Path, monitor.State(), estimate.SampleCount, &estimate.Mean)
+	return newPathQuality(monitor.Path, monitor.GetReportedState(now), estimate.SampleCount, &estimate.Mean)
 }
 
 // GetPathQuality returns the quality of path. It starts no measurement.

@@ -44,11 +44,11 @@ type PathCounts struct {
 	PathCount, LivePathCount, FailedPathCount int
 }
 
-func (c *PathCounts) addMonitor(monitor *probe.Monitor) {
+func (c *PathCounts) addPath(state probe.State) {
 	c.PathCount++
-	if monitor.State() == probe.StateAlive {
+	if state == probe.StateAlive {
 		c.LivePathCount++
-	} else if monitor.State() >= probe.StateDown {
+	} else if state >= probe.StateDown {
 		c.FailedPathCount++
 	}
 }
@@ -65,7 +65,7 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 	relayTimes := g.transport.Counters().RelayTimes
 	g.shards.Lock()
 	defer g.shards.Unlock()
-	status := Status{Site: g.prober.Site(), Strategy: g.strategy, Uptime: now.Sub(g.startTime), PeerCount: len(g.prober.Peers())}
+	status := Status{Site: g.prober.Site(), Strategy: g.strategy, Uptime: now.Sub(g.startTime)}
 	uplinks := g.prober.UplinkStatus()
 	for index := range mesh.UplinkIndex(len(status.Site.Uplinks)) {
 		status.Uplinks = append(status.Uplinks, UplinkStatus{
@@ -74,12 +74,15 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 		})
 	}
 	for _, monitor := range g.prober.Monitors() {
-		status.addMonitor(monitor)
-		status.Uplinks[monitor.Path.Local].addMonitor(monitor)
+		status.addPath(monitor.State())
+		status.Uplinks[monitor.Path.Local].addPath(monitor.State())
 	}
 	for _, peer := range g.prober.Peers() {
 		if peer.IsReachable() {
 			status.ReachablePeerCount++
+		}
+		if peer.IsReachable() || peer.IsProbedRegularly(now) {
+			status.PeerCount++
 		}
 	}
 	for index := range status.Uplinks {
@@ -88,17 +91,19 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 	return status
 }
 
-// ListPeers returns the peers in the order of their site IDs.
-func (g *Gateway) ListPeers() []Peer {
+// ListPeers returns the peers in the order of their site IDs. The silence of a site that was only tested says nothing about it, so that is omitted.
+func (g *Gateway) ListPeers(now mesh.Time) []Peer {
 	g.shards.Lock()
 	defer g.shards.Unlock()
 	peers := make([]Peer, 0, len(g.prober.Peers()))
 	for _, probed := range g.prober.Peers() {
 		peer := Peer{Site: probed.Site.ID, Version: probed.Version}
 		for _, monitor := range probed.Monitors() {
-			peer.addMonitor(monitor)
+			peer.addPath(monitor.GetReportedState(now))
 		}
-		peers = append(peers, peer)
+		if peer.LivePathCount > 0 || probed.IsProbedRegularly(now) {
+			peers = append(peers, peer)
+		}
 	}
 	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.Site, b.Site) })
 	return peers

@@ -35,7 +35,7 @@ type Candidate struct {
 func (s *Steering) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
 	state := s.describeMonitor(now, monitor)
 	status := PathStatus{
-		Path: monitor.Path, State: monitor.State(), IsDrained: state.IsDrained, Metrics: state.Estimate.Mean,
+		Path: monitor.Path, State: monitor.GetReportedState(now), IsDrained: state.IsDrained, Metrics: state.Estimate.Mean,
 		SampleCount: state.Estimate.SampleCount, MeasurementAge: now.Sub(state.Estimate.OldestTime),
 	}
 	status.Metrics.LossPercent = max(state.Estimate.OwnLossPercent, state.Estimate.Lower.LossPercent)

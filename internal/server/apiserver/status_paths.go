@@ -78,8 +78,8 @@ func (s *StatusService) ListPaths(ctx context.Context, request *pathmeshv1.ListP
 // visitPeers calls visit on the loop's goroutine for each peer that is still in the configuration.
 func (s *StatusService) visitPeers(ctx context.Context, visit func(now mesh.Time, g *gateway.Gateway, peer gateway.Peer)) error {
 	var peers []gateway.Peer
-	err := callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
-		peers = g.ListPeers()
+	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		peers = g.ListPeers(now)
 		return nil
 	})
 	for batch := range slices.Chunk(peers, peerBatchSize) {

@@ -82,6 +82,16 @@ func TestPageShowsEarlierOutagesWithClockTimes(t *testing.T) {
 	page.ExpectTexts("#paths td", "isp > hub:isp", "failed", "–", "–", "100", "5", "–")
 }
 
+func TestPageShowsNoOutageOverTimeThatWasNotMeasured(t *testing.T) {
+	source := newFakeSource()
+	source.isDownAt = func(second int) bool { return second < 56 }
+	source.isMonitoredAt = func(second int) bool { return second <= 10 || second >= 30 && second <= 40 || second >= 56 }
+	page := openLivePage(t, source)
+	page.ExpectTexts("svg[data-metric=lossPercent] .outage",
+		"isp > hub:isp down from 03:12:00 to 03:12:10", "isp > hub:isp down from 03:12:30 to 03:12:40")
+	page.ExpectTexts("#paths td:nth-child(6)", "2")
+}
+
 func TestPageHeaderIsGreenOnlyIfHealthy(t *testing.T) {
 	source := newFakeSource()
 	page := openLivePage(t, source)

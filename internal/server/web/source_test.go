@@ -21,7 +21,9 @@ type fakeSource struct {
 	pathState string
 	// isDownAt tells whether the one path to each peer was down at a time in the minute of sampleEndTime.
 	isDownAt func(second int) bool
-	events   []*pathmeshv1.Event
+	// isMonitoredAt tells whether that path has a sample then.
+	isMonitoredAt func(second int) bool
+	events        []*pathmeshv1.Event
 }
 
 // sampleEndTime is the fake gateway's clock.
@@ -37,7 +39,10 @@ func newFakeSource() *fakeSource {
 			CapacityBps: 50e6, Quality: &pathmeshv1.Quality{LatencyMs: 20},
 		})
 	}
-	return &fakeSource{status: status, peers: []string{"hub", "west-1"}, pathState: "alive", isDownAt: func(int) bool { return false }}
+	return &fakeSource{
+		status: status, peers: []string{"hub", "west-1"}, pathState: "alive",
+		isDownAt: func(int) bool { return false }, isMonitoredAt: func(int) bool { return true },
+	}
 }
 
 func (f *fakeSource) update(change func()) {
@@ -98,7 +103,7 @@ func (f *fakeSource) ListPathSamples(
 		if !sample.Down {
 			sample.Quality = &pathmeshv1.Quality{LatencyMs: 12.5}
 		}
-		if request.MaxAgeSeconds == 0 || 60-second <= int(request.MaxAgeSeconds) {
+		if f.isMonitoredAt(second) && (request.MaxAgeSeconds == 0 || 60-second <= int(request.MaxAgeSeconds)) {
 			path.Samples = append(path.Samples, sample)
 		}
 	}

@@ -24,12 +24,13 @@ function findMaxInterval(samples) {
   return Math.max(5_000, 2.5 * (intervals[Math.floor((intervals.length - 1) / 2)] ?? 0));
 }
 
-// listOutages returns the [start, end] of each run of samples that are down. A failed path is probed rarely or not at all,
-// so an outage lasts until the next measurement, unless the samples end first.
-function listOutages(samples) {
-  const outages = [];
+// listOutages returns the [start, end] of each run of samples that are down, which lasts until the measurement that follows it.
+// Time that was not measured belongs to no outage: a fallback path is probed only while the others are down.
+export function listOutages(samples) {
+  const outages = [], maxIntervalMs = findMaxInterval(samples);
   let current = null;
   for (const { time, isDown, measurements } of samples) {
+    if (current && (time - current[1] > maxIntervalMs || !isDown && !measurements)) current = null;
     if (isDown && !current) outages.push(current = [time, time]);
     if (current) current[1] = time;
     if (measurements) current = null;

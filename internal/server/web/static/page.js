@@ -1,6 +1,6 @@
 // Polls the gateway's read-only JSON endpoints and renders the page.
 
-import { renderChart } from "./chart.js";
+import { listOutages, renderChart } from "./chart.js";
 import { formatClockTime, formatDuration, formatRate, formatSize } from "./format.js";
 import { createUplinkState, describeHealth } from "./health.js";
 import { fetchJSON, startPolling } from "./poll.js";
@@ -126,7 +126,7 @@ function recordSamples(paths, now) {
 const listSeries = (site) => [...seriesByPath.values()].filter((series) => series.site === site);
 
 function formatOutageCount(series) {
-  const count = series?.samples.filter((sample, index) => sample.isDown && !series.samples[index - 1]?.isDown).length;
+  const count = series && listOutages(series.samples).length;
   return count ? createElement("span", { className: "bad" }, String(count)) : count;
 }
 
