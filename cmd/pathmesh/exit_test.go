@@ -9,6 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +54,38 @@ func TestGatewayOutlivesItsLogReader(t *testing.T) {
 	defer writer.Close()
 	reader.Close()
 	_, stop := startGatewayProcess(t, "true", writer)
+	if err := stop(); err != nil {
+		t.Errorf("the gateway ended with %v, expected exit status 0", err)
+	}
+}
+
+func TestHangupSignalReloadsTheSettings(t *testing.T) {
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "gateway.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	gateway, stop := startGatewayProcess(t, "echo $$ > gateway.pid", logFile)
+	directory := filepath.Dir(gateway.Settings.KeyFile)
+	settingsPath := filepath.Join(directory, "gateway.yaml")
+	original := strings.TrimSuffix(readTextFile(t, settingsPath), "}")
+	processID, err := strconv.Atoi(strings.TrimSpace(readTextFile(t, filepath.Join(directory, "gateway.pid"))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct{ addedFields, expected string }{
+		{"tick_interval: 1h", `level=ERROR msg="settings not reloaded" .*tick_interval`},
+		{"log_level: warn, redundancy: false", `need a restart" log_level=WARN fields=redundancy\n`},
+		{"log_level: error", `level=ERROR msg="settings reloaded" log_level=ERROR\n`},
+		{"log_level: info", `level=INFO msg="settings reloaded" log_level=INFO\n`},
+	} {
+		if err := errors.Join(os.WriteFile(settingsPath, []byte(original+", "+step.addedFields+"}"), 0o600),
+			syscall.Kill(processID, syscall.SIGHUP)); err != nil {
+			t.Fatal(err)
+		}
+		pattern := regexp.MustCompile(step.expected)
+		daemontest.WaitUntil(t, "the log matches "+step.expected, func() bool { return pattern.MatchString(readTextFile(t, logFile.Name())) })
+	}
 	if err := stop(); err != nil {
 		t.Errorf("the gateway ended with %v, expected exit status 0", err)
 	}

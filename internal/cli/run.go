@@ -17,7 +17,7 @@ func newRunCommand(*globalOptions) *cobra.Command {
 	var settingsPath string
 	command := &cobra.Command{
 		Use:     "run",
-		Short:   "Run the gateway until SIGINT or SIGTERM",
+		Short:   "Run the gateway until SIGINT or SIGTERM; SIGHUP reloads its settings",
 		GroupID: groupSetup,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -34,6 +34,12 @@ func newRunCommand(*globalOptions) *cobra.Command {
 }
 
 func runGateway(command *cobra.Command, settingsPath string) error {
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	baseline, err := settings.ReadBaseline(settingsPath)
+	if err != nil {
+		return err
+	}
 	gatewaySettings, err := settings.Load(settingsPath)
 	if err != nil {
 		return err
@@ -42,6 +48,7 @@ func runGateway(command *cobra.Command, settingsPath string) error {
 	signal.Ignore(syscall.SIGPIPE)
 	return daemon.Run(command.Context(), daemon.Options{
 		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
+		Reloads: daemon.Reloads{Baseline: baseline, Signals: reloadSignals},
 	})
 }
 

@@ -36,6 +36,7 @@ type Options struct {
 	Settings *settings.Settings
 	// SettingsPath is the file from which Settings were loaded, or empty.
 	SettingsPath string
+	Reloads      Reloads
 	LogOutput    io.Writer
 	// OwnsProcess lets the gateway tune the Go runtime, which affects the whole process.
 	OwnsProcess bool
@@ -80,7 +81,9 @@ type daemon struct {
 
 // Run runs a gateway until ctx is done or a part of it fails.
 func Run(ctx context.Context, options Options) error {
-	logger, stopLogger := newLogger(options.LogOutput, options.Settings)
+	var logLevel slog.LevelVar
+	logLevel.Set(options.Settings.LogLevel)
+	logger, stopLogger := newLogger(options.LogOutput, &logLevel, options.Settings.LogJSON)
 	defer stopLogger()
 	d := &daemon{settings: options.Settings, logger: logger, problems: readiness.NewTracker(logger)}
 	defer d.runCleanups()
@@ -107,6 +110,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, task := range d.tasks {
 		group.Go(func() error { return task(ctx) })
 	}
+	group.Go(func() error { return applyReloads(ctx, options.Reloads, logger, &logLevel) })
 	group.Go(options.OnStarted)
 	return group.Wait()
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"log/slog"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -48,7 +49,7 @@ func (w *blockedWriter) Write(data []byte) (int, error) {
 func TestLoggerDropsAndReportsLinesInsteadOfBlocking(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		output := &blockedWriter{unblocked: make(chan struct{})}
-		logger, stop := newLogger(output, &settings.Settings{LogJSON: true})
+		logger, stop := newLogger(output, slog.LevelInfo, true)
 		for range 1 + logQueueLength + 7 {
 			logger.Info("event")
 			synctest.Wait()

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
-
-	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 const (
@@ -17,10 +15,10 @@ const (
 
 // newLogger returns a logger that never blocks, so a full pipe or a slow disk behind
 // output cannot stall routing. stop writes the queued lines; later ones are discarded.
-func newLogger(output io.Writer, gatewaySettings *settings.Settings) (logger *slog.Logger, stop func()) {
+func newLogger(output io.Writer, level slog.Leveler, isJSON bool) (logger *slog.Logger, stop func()) {
 	newDirectLogger := func(writer io.Writer) *slog.Logger {
-		options := &slog.HandlerOptions{Level: gatewaySettings.LogLevel}
-		if gatewaySettings.LogJSON {
+		options := &slog.HandlerOptions{Level: level}
+		if isJSON {
 			return slog.New(slog.NewJSONHandler(writer, options))
 		}
 		return slog.New(slog.NewTextHandler(writer, options))
