@@ -13,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/config/sitecsv"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
@@ -90,17 +89,11 @@ type genesisInputs struct {
 }
 
 func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, error) {
-	var inventory config.InventorySpec
-	source, err := yamlfile.Load(i.inventoryPath, &inventory)
+	files, err := loadInventoryFiles(i.inventoryPath, i.sitesPath)
 	if err != nil {
 		return nil, err
 	}
-	var importedSites []sitecsv.Site
-	if i.sitesPath != "" {
-		if importedSites, err = sitecsv.Load(i.sitesPath); err != nil {
-			return nil, err
-		}
-	}
+	inventory := files.inventory
 	var policies []policy.Spec
 	if i.policiesPath != "" {
 		file, err := loadPolicyFile(command, i.policiesPath)
@@ -109,23 +102,20 @@ func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, er
 		}
 		policies = file.Policies
 	}
-	firstImportedIndex := len(inventory.Sites)
-	for _, site := range importedSites {
-		inventory.Sites = append(inventory.Sites, site.SiteSpec)
-	}
+	firstImportedIndex := len(inventory.Sites) - len(files.importedSites)
 	speller := config.NewSpeller(nil)
 	speller.RespellInventory(&inventory)
 	speller.RespellPolicies(policies)
 	genesis, err := newGenesisWithAddressSpace(command, inventory, policies)
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
-		for index, site := range importedSites {
+		for index, site := range files.importedSites {
 			if strings.HasPrefix(fieldError.Path, yamlfile.IndexPath("sites", firstImportedIndex+index)) {
 				return nil, site.LocateError(i.sitesPath, err)
 			}
 		}
 	}
 	if err != nil {
-		return nil, source.Locate(err)
+		return nil, files.source.Locate(err)
 	}
 	return genesis, hazard.RejectUnallowed(hazard.Detect(config.NewEmpty(), genesis), i.allowed)
 }

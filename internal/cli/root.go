@@ -113,7 +113,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(markLocalOnly(newCommand(options)))
 	}
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
-		newExportGenesisCommand, newFleetCommand,
+		newExportGenesisCommand, newInventoryCommand, newFleetCommand,
 		newStatusCommand, newPeersCommand, newPathsCommand, newRoutesCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,

@@ -85,6 +85,8 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 	mergedFile := writeInputFile(t, fmt.Sprintf("{base_version: %d, policies: [{name: a, priority: 4}]}", base.Version))
 	forcedFile := writeInputFile(t, "policies: [{name: a, priority: 5}, {name: b}, {name: c}, {name: d}]")
 	siteFile := writeInputFile(t, fmt.Sprintf("site,region,public_key,carrier,capacity\nsite-6,,,isp,%dMbit\n", 1000+unique))
+	inventoryFile := writeInputFile(t, fmt.Sprintf("services: [{name: service-1, sites: [site-1, site-2], prefixes: %v, failover_delay: %ds}]",
+		base.Service(1).Prefixes, 1+unique))
 	return []modelCommand{
 		newPlacementCommand("move", "b", "a"), newPlacementCommand("move", "d", "c"), newPlacementCommand("move", "a", "d"),
 		newPlacementCommand("add", "x", "a"), newPlacementCommand("add", "y", "c"),
@@ -110,6 +112,7 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 			state.replicaCapacityMbit, state.hasOldService, state.hasNewSite, state.hasNewService = initial.replicaCapacityMbit, true, false, false
 			state.hasUnguardedPrefix = initial.hasUnguardedPrefix
 		}),
+		newUnconditionalCommand("inventory apply -f "+inventoryFile, func(state *modelState) { state.failoverSeconds = 1 + unique }),
 		newUnconditionalCommand("site import --update "+siteFile, func(state *modelState) { state.capacityMbit = 1000 + unique }),
 		newUnconditionalCommand(fmt.Sprintf("site set site-6 uplinks.isp.capacity=%dMbit", unique),
 			func(state *modelState) { state.capacityMbit = unique }),

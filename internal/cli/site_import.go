@@ -58,8 +58,8 @@ func (e *editor) submitBatches(current *config.Config, batches [][]config.Operat
 	e.maxRetryCount = min(len(batches)-1, maxBatchRetryCount)
 	for index, batch := range batches {
 		requiredVersion := current.Version + uint64(index)
-		isUpdate := func(operation config.Operation) bool { return operation.Action == config.ActionUpdate }
-		if e.ifVersion == 0 && len(batch) > 0 && !slices.ContainsFunc(batch, isUpdate) {
+		changesEntry := func(operation config.Operation) bool { return operation.Action != config.ActionCreate }
+		if e.ifVersion == 0 && len(batch) > 0 && !slices.ContainsFunc(batch, changesEntry) {
 			requiredVersion = 0 // a creation means the same in every version in which it is valid
 		}
 		err := e.submitOnVersion(requiredVersion, batch)

@@ -154,7 +154,7 @@ func isUplinkUnchanged(uplinkPath string, restored, written, current fields.Inde
 func (r *reverter) addOperation(operation Operation) {
 	switch {
 	case operation.Kind == KindSite:
-		operation.Changes = collapseUplinkRemovals(operation.Changes)
+		operation.Changes = CollapseUplinkRemovals(operation.Changes)
 	case operation.Kind == KindService && operation.Action == ActionDelete:
 		r.restoredServices[policy.FoldName(operation.Name)] = nil
 	case operation.Kind == KindService:
@@ -166,8 +166,8 @@ func (r *reverter) addOperation(operation Operation) {
 	r.Operations = append(r.Operations, operation)
 }
 
-// collapseUplinkRemovals replaces the removal of each field of an uplink by the removal of the uplink.
-func collapseUplinkRemovals(changes []fields.Field) []fields.Field {
+// CollapseUplinkRemovals replaces the removal of each field of an uplink by the removal of the uplink.
+func CollapseUplinkRemovals(changes []fields.Field) []fields.Field {
 	var collapsed []fields.Field
 	index := fields.NewIndex(changes)
 	for _, change := range changes {

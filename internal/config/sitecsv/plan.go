@@ -7,11 +7,8 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/hazard"
+	"pathmesh.example/pathmesh/internal/config/inventoryplan"
 )
-
-// maxBatchTextSize bounds the names, paths and values in one edit, in bytes. With its JSON syntax
-// an edit then takes under 1 s per hop at 1 Mbit/s, so it commits within the timeout on a slow link.
-const maxBatchTextSize = 64 << 10
 
 // PlanImport validates sites against current and returns the operations that import them, as the
 // batches of one or more edits. An existing site that differs is an error unless update is true.
@@ -42,9 +39,9 @@ func PlanImport(
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
 	// Updates precede creations, because they may release a prefix that a new site takes.
-	batches := splitIntoBatches(append(moveRelaysFirst(imported, updates), moveRelaysFirst(imported, creations)...))
-	if batches, err = joinDependentBatches(current, batches, allowed); err != nil {
-		return nil, fmt.Errorf("%s: some of its changes are valid only together: %w", fileName, err)
+	batches, err := inventoryplan.SplitIntoEdits(current, append(moveRelaysFirst(imported, updates), moveRelaysFirst(imported, creations)...), allowed)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
 	return batches, nil
 }
@@ -60,30 +57,6 @@ func moveRelaysFirst(imported *config.Config, operations []config.Operation) []c
 		}
 	}
 	return append(relays, others...)
-}
-
-// joinDependentBatches joins each batch that the replicas would refuse with the following ones.
-func joinDependentBatches(current *config.Config, batches [][]config.Operation, allowed []config.Hazard) ([][]config.Operation, error) {
-	if len(batches) == 1 {
-		return batches, nil
-	}
-	var joined [][]config.Operation
-	edit := config.Edit{ID: config.NewEditID(), Allow: allowed}
-	var refusal error
-	for _, batch := range batches {
-		edit.Operations = append(edit.Operations, config.OmitPreconditions(batch)...)
-		if _, err := current.EncodePayload(edit); err != nil {
-			return nil, errors.Join(err, refusal)
-		}
-		var next *config.Config
-		if next, refusal = current.ApplyUnverified(&edit); refusal == nil {
-			_, refusal = hazard.Review(current, next, &edit)
-		}
-		if refusal == nil {
-			current, joined, edit.Operations = next, append(joined, edit.Operations), nil
-		}
-	}
-	return joined, refusal
 }
 
 func respellSites(current *config.Config, sites []Site) []Site {
@@ -115,19 +88,4 @@ func applySites(current *config.Config, fileName string, sites []Site) (*config.
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
 	return imported, nil
-}
-
-func splitIntoBatches(operations []config.Operation) [][]config.Operation {
-	var batches [][]config.Operation
-	start, textSize := 0, 0
-	for index, operation := range operations {
-		if textSize > maxBatchTextSize {
-			batches, start, textSize = append(batches, operations[start:index]), index, 0
-		}
-		textSize += len(operation.Name)
-		for _, change := range operation.Changes {
-			textSize += len(change.Path) + len(change.Value)
-		}
-	}
-	return append(batches, operations[start:])
 }

@@ -3,7 +3,6 @@ package sitecsv
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -165,15 +164,6 @@ func TestEveryEditOfAValidImportPassesTheReview(t *testing.T) {
 			t.Errorf("batch %d: %v", index, err)
 		}
 		current = next
-	}
-}
-
-func TestBatchesThatAreValidOnlyTogetherAreJoined(t *testing.T) {
-	operations := configtest.ParseOperations(t,
-		"update site site-6 prefixes=10.0.7.0/24; update site site-7 prefixes=10.0.6.0/24; update site site-8 relay=true")
-	joined, err := joinDependentBatches(configtest.New(t, 8), slices.Collect(slices.Chunk(operations, 1)), nil)
-	if expected := [][]config.Operation{operations[:2], operations[2:]}; err != nil || !reflect.DeepEqual(joined, expected) {
-		t.Errorf("batches are %v with error %v, expected %v", joined, err, expected)
 	}
 }
 
