@@ -28,7 +28,7 @@ The hubs' uplinks state 1 Gbit/s, clients lose 2% of what they receive, and the 
 |---|---|--:|--:|--:|
 | One edit for each enrollment, one in progress for each hub | 76 / 150 / 171 | 3,000 | 421 | 1 |
 | Up to 64 in an edit, snapshots not compressed | 26 / 42 / 49 | 53 | 86 | 1 |
-| **Kept:** also compressed | RESULTS |
+| **Kept:** also compressed | 12 / 23 / 27 | 51 | 81 | 1 |
 
 An edit costs time in proportion to the inventory, at the leader and then at every running gateway, so combining them matters more in a real rollout than here.
 A refused edit is halved until its cause is alone. The hub's own checks make that rare.

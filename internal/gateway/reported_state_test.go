@@ -26,7 +26,7 @@ func TestSitesThatOnlyConfirmAFailureAreNoUnreachablePeers(t *testing.T) {
 	failUplinks(f.Nodes[0], mpls, isp, lte)
 	f.RunFor(5 * time.Second)
 	if status := f.source.GetStatus(f.Now); status.PeerCount != expectedCount || status.ReachablePeerCount != expectedCount-1 {
-		t.Errorf("%d of %d peers are reachable, expected all of %d but the relay that is cut off", status.ReachablePeerCount, status.PeerCount, expectedCount)
+		t.Errorf("%d of %d peers are reachable, expected all of %d but one relay", status.ReachablePeerCount, status.PeerCount, expectedCount)
 	}
 }
 
