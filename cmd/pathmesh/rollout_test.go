@@ -11,7 +11,7 @@ import (
 func TestRolloutRunbooksWorkAsWritten(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	// Each element precedes the runbook's step with its index, and does what the page leaves to a technician.
-	const stepCount = 7
+	const stepCount = 10
 	preparations := [stepCount + 1]string{
 		0: readTextFile(t, "testdata/machines.sh"),
 		1: `pathmesh fleet; cut -c1-15 tokens.csv; pathmesh site token depot-7 --valid-for 1s > expired.token
@@ -26,7 +26,10 @@ func TestRolloutRunbooksWorkAsWritten(t *testing.T) {
 		4: `ping_dallas replaced
 			create_machine staged 8; grep depot-8 tokens.csv > depot-8.csv; try_enrollment depot-8.csv --no-start
 			ip -n staged route add default via 172.16.0.3; check_guard
-			create_machine spare 9`,
+			create_machine legacy 130; ip -n legacy route add 10.0.0.0/8 via 172.16.0.3; ip -n dallas route add 10.130.0.0/24 via 172.16.0.130`,
+		5: "ping_dallas planned",
+		6: "ip -n wan link set legacy-eth1 down; ping_dallas migrated",
+		7: "create_machine spare 9",
 		stepCount: `until pathmesh replica status | grep -E 'seattle +southwest +(voter|leader)'; do sleep 0.2; done
 			kill ${gateway_pids[2]} ${gateway_pids[3]} ${gateway_pids[4]}
 			until pathmesh policy set payment priority=2 --message "needs the spare"; do sleep 0.2; done
@@ -58,7 +61,8 @@ func TestRolloutRunbooksWorkAsWritten(t *testing.T) {
 		"a replica gets no token":                 `site "seattle" is a replica`,
 		"the new hardware carries traffic":        `replaced: dallas answers`,
 		"a machine is guarded before it starts":   `cleartext packets: 0\n`,
-		"the history shows the enrollments":       `(?s)needs the spare(.*enrollment token){3}`,
+		"a legacy site keeps its service":         `(?s)planned: dallas answers.*migrated: dallas answers`,
+		"the history shows the enrollments":       `(?s)needs the spare(.*enrollment token){4}`,
 	} {
 		if !regexp.MustCompile(pattern).MatchString(output) {
 			t.Errorf("expected that %s, but the output does not match %q", outcome, pattern)
