@@ -17,7 +17,7 @@ const (
 )
 
 // MaxGroupRecordSize bounds the encoded length of one GroupRecord.
-const MaxGroupRecordSize = 80
+const MaxGroupRecordSize = 88
 
 // GroupMessage is the header of an update, or of the acknowledgement of one. Records follow it.
 //
@@ -57,14 +57,14 @@ const (
 // GroupRecord is one operation of a GroupMessage. A writer takes it as the sender sees it, and the parser returns it as the receiver does.
 //
 //	kind and field mask (1)
-//	group, return: label - previous label (signed) | decision | class | policy | rate
+//	group, return: label - previous label (signed) | decision | class | policy
 //	decision: epoch (1) | reason and flags (1) | version | path flags (1) | relay and uplink indexes (1) of each path
 //	class:    segment | service
-//	join:     label - previous label (signed) | ID - previous ID (signed) | rate | parent | key
+//	join:     label - previous label (signed) | ID - previous ID (signed) | rate | version - previous version (signed) | parent | key
 //	key:      address size (1) | segment | protocol (1) | local and remote port (2 each) | local and remote address
 //	answer:   label - previous label (signed) | query index | initiator and flags (1) | cookie (8)
 //
-// A decision, class, policy or rate that the mask omits equals that of the previous group. So the
+// A decision, class or policy that the mask omits equals that of the previous group. So the
 // groups of policies that rank paths alike share one decision, and each further one takes about four bytes.
 type GroupRecord struct {
 	Kind     GroupRecordKind
@@ -76,13 +76,12 @@ type GroupRecord struct {
 	Answer   TupleAnswer
 }
 
-// GroupState is all that the two ends of a group share.
+// GroupState is all that the two ends of a group share. Each measures its rate.
 type GroupState struct {
 	GroupDecision
 	Segment mesh.SegmentID
 	Service mesh.ServiceID // 0 if the destination is a site
 	Policy  uint32
-	Rate    units.Rate
 }
 
 // GroupDecision is the part of a GroupState that a move changes.
@@ -98,6 +97,8 @@ type GroupDecision struct {
 // GroupMember describes a flow that joins by a record instead of a packet.
 type GroupMember struct {
 	Rate units.Rate
+	// Version is the one that placed the flow. The group's own may be older, because an edit that changes no placement opens no group.
+	Version uint64
 	// Parent is the group from which the flow is splitting off, or 0.
 	Parent mesh.GroupLabel
 	// IsForwarded means that the flow is a connection of the built-in forwarder, which has a record only because it split off.
@@ -121,7 +122,6 @@ const (
 	groupHasDecision = 0x08
 	groupHasClass    = 0x10
 	groupHasPolicy   = 0x20
-	groupHasRate     = 0x40
 
 	joinHasKey      = 0x08
 	joinHasParent   = 0x10
@@ -141,9 +141,10 @@ const (
 
 // groupCodecState holds the fields that the next record may inherit.
 type groupCodecState struct {
-	label    mesh.GroupLabel
-	memberID uint64
-	state    GroupState
+	label         mesh.GroupLabel
+	memberID      uint64
+	memberVersion uint64
+	state         GroupState
 }
 
 // GroupWriter encodes messages into a buffer that it reuses. The zero value is ready for Reset.
@@ -198,7 +199,7 @@ func (c *groupCodecState) appendRecord(data []byte, record *GroupRecord) []byte 
 	case RecordGroup, RecordReturn:
 		data, mask = c.appendState(data, &record.State)
 	case RecordJoin:
-		data, mask = appendJoin(data, record)
+		data, mask = c.appendJoin(data, record)
 	case RecordQuery:
 		data = appendConnectionKey(data, &record.Key)
 	case RecordAnswer:
@@ -222,15 +223,13 @@ func (c *groupCodecState) appendState(data []byte, state *GroupState) (_ []byte,
 	if state.Policy != c.state.Policy {
 		data, mask = binary.AppendUvarint(data, uint64(state.Policy)), mask|groupHasPolicy
 	}
-	if state.Rate != c.state.Rate {
-		data, mask = binary.AppendUvarint(data, min(uint64(state.Rate), maxRecordRate)), mask|groupHasRate
-	}
 	c.state = *state
 	return data, mask
 }
 
-func appendJoin(data []byte, record *GroupRecord) (_ []byte, mask byte) {
+func (c *groupCodecState) appendJoin(data []byte, record *GroupRecord) (_ []byte, mask byte) {
 	data, mask = binary.AppendUvarint(data, min(uint64(record.Member.Rate), maxRecordRate)), encodeFlag(record.Member.IsForwarded, joinIsForwarded)
+	data, c.memberVersion = binary.AppendVarint(data, int64(record.Member.Version-c.memberVersion)), record.Member.Version
 	if record.Member.Parent != 0 {
 		data, mask = binary.BigEndian.AppendUint32(data, uint32(record.Member.Parent)), mask|joinHasParent
 	}
@@ -290,6 +289,8 @@ func (c *groupCodecState) readRecord(reader *Reader, sender mesh.SiteID) GroupRe
 		record.State, isValid = c.state, isValid && c.state.Paths.Primary.Site != 0
 	case RecordJoin:
 		record.Member = GroupMember{Rate: units.Rate(readBoundedUvarint(reader, maxRecordRate)), IsForwarded: mask&joinIsForwarded != 0}
+		c.memberVersion += readSignedVarint(reader)
+		record.Member.Version = c.memberVersion
 		if mask&joinHasParent != 0 {
 			record.Member.Parent = mesh.GroupLabel(reader.ReadUint32())
 		}
@@ -319,9 +320,6 @@ func (c *groupCodecState) readState(reader *Reader, mask byte, sender mesh.SiteI
 	}
 	if mask&groupHasPolicy != 0 {
 		c.state.Policy = uint32(readBoundedUvarint(reader, math.MaxUint32))
-	}
-	if mask&groupHasRate != 0 {
-		c.state.Rate = units.Rate(readBoundedUvarint(reader, maxRecordRate))
 	}
 }
 

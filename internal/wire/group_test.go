@@ -28,7 +28,7 @@ var (
 		GroupDecision: GroupDecision{
 			Paths: widestPaths, Version: math.MaxUint64, Epoch: 255, Reason: mesh.ReasonDrain, IsProvisional: true, IsSuspended: true,
 		},
-		Segment: math.MaxUint16, Service: math.MaxUint32, Policy: math.MaxUint32, Rate: units.Tbit,
+		Segment: math.MaxUint16, Service: math.MaxUint32, Policy: math.MaxUint32,
 	}
 	ipv4Key = mesh.NewConnectionKey(0, 6, netip.MustParseAddrPort("10.0.3.2:1000"), netip.MustParseAddrPort("10.0.4.2:80"))
 	ipv6Key = mesh.NewConnectionKey(math.MaxUint16, 17, netip.MustParseAddrPort("[fd00:3::2]:1000"), netip.MustParseAddrPort("[fd00:4::2]:53"))
@@ -37,7 +37,7 @@ var (
 		{Kind: RecordGroup, Label: 1 << 31, State: widestState},
 		{Kind: RecordReturn, Label: 5, State: GroupState{GroupDecision: GroupDecision{Paths: mesh.PathSet{Primary: mesh.Path{Site: groupReceiver}}}}},
 		{Kind: RecordClose, Label: math.MaxUint32},
-		{Kind: RecordJoin, Label: 1 << 31, MemberID: 1 << 63, Member: GroupMember{Rate: units.Tbit, Parent: 5, IsForwarded: true}, Key: ipv6Key},
+		{Kind: RecordJoin, Label: 1 << 31, MemberID: 1 << 63, Member: GroupMember{units.Tbit, 1 << 63, 5, true}, Key: ipv6Key},
 		{Kind: RecordJoin, Label: 6, MemberID: 7},
 		{Kind: RecordLeave, MemberID: 2},
 		{Kind: RecordDeny, MemberID: 1},

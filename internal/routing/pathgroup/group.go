@@ -1,0 +1,248 @@
+package pathgroup
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// joinMargin is how long before its evidence expires a group stops taking flows. It covers a first packet's time in the forwarder.
+const joinMargin = 50 * time.Millisecond
+
+// Group is an owned group or a mirror. Only the core's goroutine may use it, and only the table modifies it.
+type Group struct {
+	*Route
+	delivery
+
+	isTracked, isClosed bool
+	members             []*Member
+	declaredRate        units.Rate // the sum over members
+	measuredRate        units.Rate
+	activeFlowCount     int
+	reviewTime          mesh.Time
+	activityTime        mesh.Time // of the last packet, placement or, at a mirror, record
+	siteIndex           int       // in siteState.groups
+
+	// A mirror's state.
+	recordSequence uint64 // of the last update that had its record
+
+	// An owned group's state.
+	class          Class
+	rateCap        units.Rate
+	dwellEnd       mesh.Time // mesh.Never until the remote site acknowledges the last move
+	standbyEnd     mesh.Time // when a standby that has carried packets may be replaced
+	forbiddenTime  mesh.Time // since when the policy forbids the primary path, or 0
+	refreshTime    mesh.Time // when the record is sent again without a change
+	epochRevision  uint32    // the first revision with Epoch
+	isAdopted      bool      // a remote site returned it, and it has not moved since
+	isSplit        bool      // it has one flow, though the count of a second can be 2
+	parent         *Group    // see split.go
+	pendingMembers []*Member // likewise
+}
+
+// Class returns the class of an owned group's flows.
+func (g *Group) Class() Class { return g.class }
+
+// Rate returns the sum of the members' rates, or the rate of the packets in the busier direction if that is higher.
+func (g *Group) Rate() units.Rate { return max(g.declaredRate, g.measuredRate) }
+
+// FlowCount returns the number of members, or that of the connections with packets in the last second if that is higher.
+func (g *Group) FlowCount() int { return max(len(g.members), g.activeFlowCount) }
+
+// Members iterates over the members. The table must not change during the iteration.
+func (g *Group) Members() iter.Seq[*Member] { return slices.Values(g.members) }
+
+// IsDwelling reports whether only a failure permits a path change of an owned group at now.
+func (g *Group) IsDwelling(now mesh.Time) bool { return now < g.dwellEnd }
+
+// fillRecord implements item.
+func (g *Group) fillRecord(site mesh.SiteID, record *wire.GroupRecord) bool {
+	record.Kind, record.Label, record.State = wire.RecordReturn, g.Label, g.GroupState
+	if g.IsOwned {
+		record.Kind = wire.RecordGroup
+	}
+	return !g.isClosed && g.Site() == site
+}
+
+// Placement is the selector's decision for the new flows of a class. The selector has made it at the present time under the active version.
+type Placement struct {
+	mesh.Decision
+	// RateCap is the rate at which the group stops taking flows, so that no move shifts more load at once. 0 means no limit.
+	RateCap units.Rate
+	// Urgency is that of a new group's record. Urgent makes it reach the remote site with the first packet.
+	Urgency mesh.Urgency
+}
+
+// placementKey is what two placements must have in common to share a group.
+type placementKey struct {
+	class         Class
+	primary       mesh.Path
+	second        mesh.SecondPath
+	reason        mesh.Reason
+	isProvisional bool
+}
+
+func (g *Group) getPlacementKey() placementKey {
+	return placementKey{g.class, g.Paths.Primary, g.Paths.Second, g.Reason, g.IsProvisional}
+}
+
+// OpenGroup returns the group for the flows that have waited for placement, which must have a path. It reuses a group that has
+// those paths and has never moved, also one of an earlier version.
+// Until the evidence expires, Directory.JoinGroup gives that group to further flows of class.
+func (t *Table) OpenGroup(now mesh.Time, class Class, placement Placement) (*Group, error) {
+	key := placementKey{class, placement.Path, placement.Second, placement.Reason, t.isProvisional}
+	group := t.reusableGroups[key]
+	if group == nil {
+		if len(t.groups) >= t.options.MaxGroups {
+			return nil, fmt.Errorf("%w: the limit is %d owned groups", ErrTableFull, t.options.MaxGroups)
+		}
+		state := wire.GroupState{Segment: class.Segment, Service: class.Destination.Service, Policy: uint32(class.Policy)}
+		state.GroupDecision = t.describeDecision(placement.Reason, mesh.PathSet{Primary: placement.Path, Second: placement.Second})
+		group = t.createGroup(now, t.allocateLabel(), &Group{class: class}, &state, placement.Urgency)
+		t.reusableGroups[key] = group
+		t.emitEvent(now, Event{Kind: EventOpened, Group: group})
+	}
+	group.rateCap, group.activityTime = placement.RateCap, now
+	expiryTime := now.Add(mesh.MaxMeasurementAge - placement.MeasurementAge)
+	for path := range group.Paths.ListFlowPaths() {
+		expiryTime = min(expiryTime, t.options.Prober.GetEvidence(now, path).RoundTripTime.Add(mesh.MaxRoundTripAge))
+	}
+	t.directory.allowJoins(class, openGroup{handle: group.Handle, version: t.options.Config.Version, expiryTime: expiryTime.Add(-joinMargin)})
+	return group, nil
+}
+
+// SuspendJoins makes new flows of the class of an owned group wait for the next OpenGroup. It is for a suspicion or a breach of its paths.
+func (t *Table) SuspendJoins(group *Group) { t.directory.suspendJoins(group.class, group.Handle) }
+
+// SuspendAllJoins is SuspendJoins for every group. It is for a drain, a withdrawal or a resumption from a pause.
+func (t *Table) SuspendAllJoins() { t.directory.suspendAllJoins() }
+
+// endJoins closes an owned group to new flows for good. It must precede any change of the group's placementKey.
+func (t *Table) endJoins(group *Group) {
+	if key := group.getPlacementKey(); t.reusableGroups[key] == group {
+		delete(t.reusableGroups, key)
+	}
+	t.SuspendJoins(group)
+}
+
+func (t *Table) describeDecision(reason mesh.Reason, paths mesh.PathSet) wire.GroupDecision {
+	return wire.GroupDecision{Paths: paths, Version: t.options.Config.Version, Reason: reason, IsProvisional: t.isProvisional}
+}
+
+func (t *Table) allocateLabel() mesh.GroupLabel {
+	for t.lastLabel++; t.lastLabel == 0 || t.groups[t.lastLabel] != nil; {
+		t.lastLabel++
+	}
+	return t.lastLabel
+}
+
+// createGroup gives group a route with label and state, stores it and sends its record.
+func (t *Table) createGroup(now mesh.Time, label mesh.GroupLabel, group *Group, state *wire.GroupState, urgency mesh.Urgency) *Group {
+	route := &Route{GroupState: *state, Handle: t.directory.allocateHandle(), Label: label, IsOwned: true, usage: new(usage)}
+	route.isEpochUnconfirmed = true
+	group.Route, t.groups[label] = route, group
+	t.trackGroup(now, group)
+	t.storeGroup(group)
+	t.announceEpoch(now, group, urgency)
+	return group
+}
+
+// trackGroup starts the reviews of a group or mirror.
+func (t *Table) trackGroup(now mesh.Time, group *Group) {
+	group.isTracked, group.reviewTime, group.activityTime = true, now, now
+	t.reviews.pushGroup(group)
+	t.getSiteState(group.Site()).addGroup(group)
+}
+
+// storeGroup writes the state of an owned group, and then lets the data plane see its route.
+func (t *Table) storeGroup(group *Group) {
+	content := slotContent{handle: group.Handle, site: group.Site(), dwellEnd: group.dwellEnd, mayHaveSecondPath: group.class.MayHaveSecondPath}
+	group.fillRecord(content.site, &content.record)
+	t.directory.storeSlot(&content, group.Route)
+}
+
+// setRoute replaces the core's view of group, and returns the previous one.
+func (t *Table) setRoute(group *Group, next *Route) (previous *Route) {
+	t.addLoad(&group.Paths, -group.Rate())
+	t.addLoad(&next.Paths, group.Rate())
+	if next.Site() != group.Site() {
+		t.getSiteState(group.Site()).removeGroup(group)
+		t.getSiteState(next.Site()).addGroup(group)
+	}
+	previous, group.Route = group.Route, next
+	return previous
+}
+
+// setRates changes the two inputs of Group.Rate.
+func (t *Table) setRates(group *Group, declared, measured units.Rate) {
+	previous := group.Rate()
+	group.declaredRate, group.measuredRate = declared, measured
+	t.addLoad(&group.Paths, group.Rate()-previous)
+	if group.rateCap > 0 && group.Rate() >= group.rateCap {
+		group.rateCap = 0
+		t.endJoins(group)
+	}
+}
+
+// sendGroup sends the current record of an owned group until the remote site acknowledges it.
+func (t *Table) sendGroup(now mesh.Time, group *Group, urgency mesh.Urgency) {
+	group.refreshTime = now.Add(refreshInterval)
+	t.outbox.enqueueChange(now, group.Site(), group, urgency)
+}
+
+// announceEpoch is sendGroup after a change of the epoch. The record takes the group's own path first, which has just answered.
+func (t *Table) announceEpoch(now mesh.Time, group *Group, urgency mesh.Urgency) {
+	t.sendGroup(now, group, urgency)
+	t.outbox.preferPath(group.Paths.Primary)
+	group.epochRevision = group.revision
+}
+
+// confirmGroup follows an acknowledgement of an owned group's record. The dwell time starts only now, so that it holds at the remote site too.
+func (t *Table) confirmGroup(now mesh.Time, group *Group) {
+	if group.isClosed || !group.isEpochUnconfirmed || group.ackedRevision < group.epochRevision {
+		return
+	}
+	if group.dwellEnd == mesh.Never {
+		group.dwellEnd = now.Add(dwellTime)
+	}
+	next := *group.Route
+	next.isEpochUnconfirmed = false
+	t.setRoute(group, &next)
+	t.storeGroup(group)
+}
+
+// closeGroup ends a group or mirror with its members.
+func (t *Table) closeGroup(now mesh.Time, group *Group, cause Cause) {
+	if group.isClosed {
+		return
+	}
+	for _, member := range slices.Clone(group.pendingMembers) {
+		t.cancelSplit(now, member)
+	}
+	for len(group.members) > 0 {
+		t.dropMember(now, group.members[len(group.members)-1], cause)
+	}
+	t.setRates(group, 0, 0)
+	group.isClosed = true
+	t.getSiteState(group.Site()).removeGroup(group)
+	if group.IsOwned {
+		t.endJoins(group)
+		delete(t.groups, group.Label)
+		t.sendClose(now, group.Site(), group.Label)
+	}
+	t.directory.freeSlot(group.Handle)
+	if group.parent == nil {
+		t.emitEvent(now, Event{Kind: EventClosed, Group: group, Cause: cause})
+	}
+}
+
+// sendClose removes the mirror of label at site, unless the group is back at that site by the time of a transmission.
+func (t *Table) sendClose(now mesh.Time, site mesh.SiteID, label mesh.GroupLabel) {
+	isObsolete := func() bool { return t.groups[label] != nil && t.groups[label].Site() == site }
+	t.outbox.enqueueChange(now, site, &notice{kind: wire.RecordClose, label: label, isObsolete: isObsolete}, mesh.Routine)
+}

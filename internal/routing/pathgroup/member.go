@@ -1,0 +1,208 @@
+package pathgroup
+
+import (
+	"fmt"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// MemberID identifies a member among those of its owner. Both ends use the same ID. It outlasts a restart, but not a reboot, and is never 0.
+type MemberID uint64
+
+// Member is a flow that joins and leaves its group by records, because its packets do not pass the built-in forwarder.
+// Only the core's goroutine may use it, and only the table modifies it.
+type Member struct {
+	ID   MemberID
+	Key  mesh.ConnectionKey // zero if the flow has no tuple
+	Rate units.Rate
+	// IsForwarded marks a connection of the built-in forwarder, which is a member only while it splits off.
+	IsForwarded bool
+
+	delivery
+	version        uint64 // that placed it
+	group          *Group // nil once it has ended
+	index          int    // in group.members
+	handle         Handle // of an owned member's slot
+	pendingGroup   *Group // see split.go
+	recordSequence uint64 // of the last update that had an inbound member's record; 0 after a restart of its owner
+}
+
+// Group returns the group or mirror of m, or nil if m has ended.
+func (m *Member) Group() *Group { return m.group }
+
+// Version returns that of the flow's last decision: its placement, or a later move of its group. m must not have ended.
+func (m *Member) Version() uint64 { return max(m.version, m.group.Version) }
+
+func newMember(record *wire.GroupRecord) *Member {
+	return &Member{
+		ID: MemberID(record.MemberID), Key: record.Key, Rate: record.Member.Rate, IsForwarded: record.Member.IsForwarded, version: record.Member.Version,
+	}
+}
+
+// fillRecord implements item.
+func (m *Member) fillRecord(site mesh.SiteID, record *wire.GroupRecord) bool {
+	if m.group == nil || m.group.Site() != site {
+		return false
+	}
+	record.Kind, record.Label, record.MemberID, record.Key = wire.RecordJoin, m.group.Label, uint64(m.ID), m.Key
+	record.Member = wire.GroupMember{Rate: m.Rate, Version: m.version, IsForwarded: m.IsForwarded}
+	if m.pendingGroup != nil {
+		record.Label, record.Member.Parent = m.pendingGroup.Label, m.group.Label
+	}
+	return true
+}
+
+// memberKey identifies a member among the owned ones, whose owner is 0, or among the inbound ones.
+type memberKey struct {
+	owner mesh.SiteID
+	id    MemberID
+}
+
+func (m *Member) getMemberKey() memberKey {
+	if m.group.IsOwned {
+		return memberKey{id: m.ID}
+	}
+	return memberKey{m.group.Site(), m.ID}
+}
+
+// memberIndex finds members. If several have one tuple, byTuple has the newest.
+type memberIndex struct {
+	byID    map[memberKey]*Member
+	byTuple map[mesh.ConnectionKey]*Member
+}
+
+func newMemberIndex() memberIndex {
+	return memberIndex{byID: make(map[memberKey]*Member), byTuple: make(map[mesh.ConnectionKey]*Member)}
+}
+
+func (x *memberIndex) addMember(member *Member) {
+	x.byID[member.getMemberKey()] = member
+	if !member.Key.IsZero() {
+		x.byTuple[member.Key] = member
+	}
+}
+
+func (x *memberIndex) removeMember(member *Member) {
+	delete(x.byID, member.getMemberKey())
+	if !member.Key.IsZero() && x.byTuple[member.Key] == member {
+		delete(x.byTuple, member.Key)
+	}
+}
+
+// AllocateMemberID returns an ID for AddMember. A flow has it while it still waits for its group.
+func (t *Table) AllocateMemberID() MemberID {
+	for t.lastMemberID++; t.FindMember(t.lastMemberID) != nil; {
+		t.lastMemberID++
+	}
+	return t.lastMemberID
+}
+
+// AddMember adds a flow with the ID, Key and Rate of description to an owned group. The group must be the result of OpenGroup
+// or Directory.JoinGroup at now, or that of a query for the flow's tuple.
+func (t *Table) AddMember(now mesh.Time, group *Group, description Member, urgency mesh.Urgency) (*Member, error) {
+	if len(t.members.byID) >= t.options.MaxMembers {
+		return nil, fmt.Errorf("%w: the limit is %d owned members", ErrTableFull, t.options.MaxMembers)
+	}
+	member := &Member{ID: description.ID, Key: description.Key, Rate: description.Rate, handle: t.directory.allocateHandle()}
+	if !group.isAdopted { // Restoring a flow is no decision.
+		member.version = t.options.Config.Version
+	}
+	t.linkMember(member, group)
+	t.members.addMember(member)
+	t.saveMember(now, member, urgency)
+	return member, nil
+}
+
+// FindMember returns the owned member with id, or nil.
+func (t *Table) FindMember(id MemberID) *Member { return t.members.byID[memberKey{id: id}] }
+
+// FindMemberByTuple returns the owned member with key, or else the inbound one, or nil.
+func (t *Table) FindMemberByTuple(key mesh.ConnectionKey) *Member {
+	if member := t.members.byTuple[key]; member != nil {
+		return member
+	}
+	return t.inboundMembers.byTuple[key]
+}
+
+// CountMembers returns the numbers of owned and of inbound members.
+func (t *Table) CountMembers() (ownedCount, inboundCount int) {
+	return len(t.members.byID), len(t.inboundMembers.byID)
+}
+
+// SetMemberRate changes the rate of an owned member.
+func (t *Table) SetMemberRate(now mesh.Time, member *Member, rate units.Rate) {
+	if rate != member.Rate {
+		t.changeMemberRate(member, rate)
+		t.saveMember(now, member, mesh.Routine)
+	}
+}
+
+// RemoveMember ends an owned member. For an inbound one, it tells the owner that a policy denies the flow.
+func (t *Table) RemoveMember(now mesh.Time, member *Member, cause Cause) {
+	if member.group == nil {
+		return
+	}
+	record := &notice{kind: wire.RecordDeny, memberID: member.ID}
+	if member.group.IsOwned {
+		record.kind = wire.RecordLeave
+	}
+	t.outbox.enqueueChange(now, member.group.Site(), record, mesh.Routine)
+	t.dropMember(now, member, cause)
+}
+
+// dropMember ends a member without telling the remote site.
+func (t *Table) dropMember(now mesh.Time, member *Member, cause Cause) {
+	group := member.group
+	if group.IsOwned {
+		t.cancelSplit(now, member)
+		t.members.removeMember(member)
+		t.directory.freeSlot(member.handle)
+	} else {
+		t.inboundMembers.removeMember(member)
+		t.getSiteState(group.Site()).inboundCount--
+	}
+	t.unlinkMember(member)
+	t.emitEvent(now, Event{Kind: EventLeft, Group: group, Member: member, Cause: cause})
+}
+
+func (t *Table) changeMemberRate(member *Member, rate units.Rate) {
+	t.setRates(member.group, member.group.declaredRate+rate-member.Rate, member.group.measuredRate)
+	member.Rate = rate
+}
+
+func (t *Table) linkMember(member *Member, group *Group) {
+	member.group, member.index, group.members = group, len(group.members), append(group.members, member)
+	t.setRates(group, group.declaredRate+member.Rate, group.measuredRate)
+}
+
+func (t *Table) unlinkMember(member *Member) {
+	group, lastIndex := member.group, len(member.group.members)-1
+	last := group.members[lastIndex]
+	last.index, group.members[member.index], group.members[lastIndex] = member.index, last, nil
+	member.group, group.members = nil, group.members[:lastIndex]
+	t.setRates(group, group.declaredRate-member.Rate, group.measuredRate)
+}
+
+// saveMember stores an owned member, and sends its record.
+func (t *Table) saveMember(now mesh.Time, member *Member, urgency mesh.Urgency) {
+	t.storeMember(member)
+	t.outbox.enqueueChange(now, member.group.Site(), member, urgency)
+}
+
+func (t *Table) storeMember(member *Member) {
+	content := slotContent{handle: member.handle, site: member.group.Site()}
+	member.fillRecord(content.site, &content.record)
+	t.directory.storeSlot(&content, nil)
+}
+
+// sendMembers sends all members of an owned group to a site that may lack them.
+func (t *Table) sendMembers(now mesh.Time, group *Group) {
+	for _, member := range group.members {
+		t.outbox.enqueueChange(now, group.Site(), member, mesh.Urgent)
+	}
+	for _, member := range group.pendingMembers {
+		t.outbox.enqueueChange(now, group.Site(), member, mesh.Urgent)
+	}
+}

@@ -1,0 +1,353 @@
+package pathgroup
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// Records replicate state, not a log. A changed item enters the queue of its remote site once. Each update takes a new sequence
+// number and the current state of the queued items, and a timeout queues them again. So a partition builds no backlog.
+
+const (
+	// These keep an acknowledgement within wire.MaxMessageSize, even if it defers every record and answers each query with a group.
+	maxRecordsPerUpdate = 200
+	maxQueriesPerUpdate = 8
+
+	// sendWindow limits the updates in flight to one site. After lossAttempt consecutive timeouts the limit is lossWindow.
+	lossAttempt = 2
+	sendWindow  = 64
+	lossWindow  = 2
+	// maxRoutineInFlight keeps a burst from overflowing the receiver's socket buffer before its next tick: further updates are urgent.
+	maxRoutineInFlight = 16
+	// maxAckDelay is how long an update that has timed out can still be acknowledged. Timeouts may be shorter than the round trip.
+	maxAckDelay = 10 * time.Second
+
+	// routineDelay lets routine changes share a message.
+	routineDelay = 100 * time.Millisecond
+	// The first timeout is the round trip plus a margin. A routine update waits for the receiver's tick.
+	urgentMargin  = 25 * time.Millisecond
+	routineMargin = 150 * time.Millisecond
+	// P6 allows a fixed second for all attempts, so the first timeout is bounded, and later ones do not depend on the round trip.
+	maxFirstTimeout = 500 * time.Millisecond
+	retryStep       = 48 * time.Millisecond
+	maxRetryTimeout = 5 * retryStep
+	// silentTimeout applies to routine updates while no path to the site is live, so that silence lowers the load.
+	silentTimeout = 5 * time.Second
+
+	// A sequence number starts with a random number of its process, so the receiver notices a restart from the number alone.
+	processNonceShift = 32
+	processNonceMask  = 1<<24 - 1
+)
+
+// item is something whose current state a remote site must get.
+type item interface {
+	getDelivery() *delivery
+	// fillRecord returns false if the item no longer concerns site.
+	fillRecord(site mesh.SiteID, record *wire.GroupRecord) bool
+}
+
+// delivery is the state of an item in the outbox.
+type delivery struct {
+	revision, ackedRevision uint32
+	queuedSite              mesh.SiteID // 0 unless the item is in that site's queue
+}
+
+func (d *delivery) getDelivery() *delivery { return d }
+
+func (d *delivery) isAcknowledged() bool { return d.ackedRevision == d.revision }
+
+// notice is an item that reports the end of a group or member.
+type notice struct {
+	delivery
+	kind       wire.GroupRecordKind
+	label      mesh.GroupLabel
+	memberID   MemberID
+	isObsolete func() bool // optional
+}
+
+// fillRecord implements item.
+func (n *notice) fillRecord(_ mesh.SiteID, record *wire.GroupRecord) bool {
+	record.Kind, record.Label, record.MemberID = n.kind, n.label, uint64(n.memberID)
+	return n.isObsolete == nil || !n.isObsolete()
+}
+
+// outbox transmits items until they are acknowledged.
+type outbox struct {
+	prober       Prober
+	sender       Sender
+	peers        map[mesh.SiteID]*peer
+	activePeers  []*peer   // those with queued items or updates in flight
+	serviceTime  mesh.Time // no active peer has work before this time
+	lastSequence uint64
+	writer       wire.GroupWriter
+	record       wire.GroupRecord
+}
+
+// peer is the outbox's state for one remote site.
+type peer struct {
+	site     mesh.SiteID
+	isActive bool
+	// queues holds the groups and mirrors first, so that no number of members delays a failover, and a join follows its group.
+	queues        [2][]item
+	urgency       mesh.Urgency // the highest of the queued items
+	flushTime     mesh.Time    // mesh.Never while the queues are empty
+	preferredPath mesh.Path
+	updates       []sentUpdate // in order of sendTime
+	inFlightCount int          // of the updates that have not timed out
+	attempt       int          // consecutive timeouts
+	silenceTime   mesh.Time    // of the first update after the last acknowledgement, or 0
+}
+
+type sentUpdate struct {
+	sequence uint64
+	sendTime mesh.Time
+	deadline mesh.Time // mesh.Never once it has timed out
+	urgency  mesh.Urgency
+	items    []sentItem // in record order
+}
+
+type sentItem struct {
+	item
+	revision uint32
+}
+
+func newOutbox(options *Options, processNonce uint32) outbox {
+	return outbox{
+		prober: options.Prober, sender: options.Sender, peers: make(map[mesh.SiteID]*peer), serviceTime: mesh.Never,
+		lastSequence: uint64(1+processNonce%processNonceMask) << processNonceShift,
+	}
+}
+
+// enqueueChange notes that site lacks the current state of changed.
+func (o *outbox) enqueueChange(now mesh.Time, site mesh.SiteID, changed item, urgency mesh.Urgency) {
+	p := o.peers[site]
+	if p == nil {
+		p = &peer{site: site, flushTime: mesh.Never}
+		o.peers[site] = p
+	}
+	if urgency == mesh.Routine {
+		now = now.Add(routineDelay)
+	}
+	changed.getDelivery().revision++
+	o.enqueueItem(p, changed, urgency, now)
+}
+
+func (o *outbox) enqueueItem(p *peer, queued item, urgency mesh.Urgency, flushTime mesh.Time) {
+	if state := queued.getDelivery(); state.queuedSite != p.site {
+		queue := &p.queues[1]
+		if _, isGroup := queued.(*Group); isGroup {
+			queue = &p.queues[0]
+		}
+		state.queuedSite, *queue = p.site, append(*queue, queued)
+	}
+	if urgency > p.urgency { // The updates in flight may have the long timeout of a silent site.
+		p.expediteTimeouts(flushTime.Add(maxFirstTimeout))
+	}
+	p.urgency, p.flushTime = max(p.urgency, urgency), min(p.flushTime, flushTime)
+	o.schedulePeer(p, p.flushTime)
+}
+
+func (p *peer) expediteTimeouts(deadline mesh.Time) {
+	for index := range p.updates {
+		if update := &p.updates[index]; update.deadline != mesh.Never {
+			update.deadline = min(update.deadline, deadline)
+		}
+	}
+}
+
+func (o *outbox) schedulePeer(p *peer, serviceTime mesh.Time) {
+	if o.serviceTime = min(o.serviceTime, serviceTime); !p.isActive {
+		p.isActive, o.activePeers = true, append(o.activePeers, p)
+	}
+}
+
+// preferPath makes path the first to be tried for its site, which must have queued items.
+func (o *outbox) preferPath(path mesh.Path) {
+	p := o.peers[path.Site]
+	p.preferredPath, p.attempt = path, 0
+}
+
+// retryNow repeats the updates in flight to site, which has become reachable.
+func (o *outbox) retryNow(now mesh.Time, site mesh.SiteID) {
+	if p := o.peers[site]; p != nil && p.isActive {
+		p.attempt = 0
+		p.expediteTimeouts(now)
+		o.schedulePeer(p, now)
+	}
+}
+
+func (o *outbox) dropPeers(isDropped func(mesh.SiteID) bool) {
+	maps.DeleteFunc(o.peers, func(site mesh.SiteID, _ *peer) bool { return isDropped(site) })
+	o.activePeers = slices.DeleteFunc(o.activePeers, func(p *peer) bool { return isDropped(p.site) })
+}
+
+// transmit handles the timeouts and transmissions that are due.
+func (o *outbox) transmit(now mesh.Time) {
+	if now < o.serviceTime {
+		return
+	}
+	nextTime := mesh.Never
+	o.activePeers = slices.DeleteFunc(o.activePeers, func(p *peer) bool {
+		o.handleTimeouts(now, p)
+		for now >= p.flushTime && p.isWindowOpen() {
+			o.sendUpdate(now, p)
+		}
+		serviceTime := p.getServiceTime()
+		nextTime, p.isActive = min(nextTime, serviceTime), serviceTime != mesh.Never
+		return !p.isActive
+	})
+	o.serviceTime = nextTime
+}
+
+func (p *peer) isWindowOpen() bool {
+	return p.inFlightCount < lossWindow || p.attempt < lossAttempt && p.inFlightCount < sendWindow
+}
+
+func (p *peer) getServiceTime() mesh.Time {
+	serviceTime := mesh.Never
+	if p.isWindowOpen() {
+		serviceTime = p.flushTime
+	}
+	for index := range p.updates {
+		serviceTime = min(serviceTime, p.updates[index].deadline)
+	}
+	return serviceTime
+}
+
+func (o *outbox) handleTimeouts(now mesh.Time, p *peer) {
+	previousCount := p.inFlightCount
+	for index := range p.updates {
+		if update := &p.updates[index]; now >= update.deadline {
+			update.deadline = mesh.Never
+			p.inFlightCount--
+			for _, sent := range update.items {
+				o.repeatItem(p, sent, update.urgency, now)
+			}
+		}
+	}
+	if p.inFlightCount < previousCount {
+		p.attempt++
+		p.updates = slices.DeleteFunc(p.updates, func(update sentUpdate) bool {
+			return update.deadline == mesh.Never && now.Sub(update.sendTime) >= maxAckDelay
+		})
+	}
+}
+
+// repeatItem queues sent again, unless it has been acknowledged. A later revision has a transmission of its own.
+func (o *outbox) repeatItem(p *peer, sent sentItem, urgency mesh.Urgency, flushTime mesh.Time) {
+	if state := sent.getDelivery(); state.revision == sent.revision && !state.isAcknowledged() {
+		o.enqueueItem(p, sent.item, urgency, flushTime)
+	}
+}
+
+// sendUpdate takes one message's worth of items from the queues of p.
+func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
+	o.lastSequence++
+	update := sentUpdate{sequence: o.lastSequence, sendTime: now, urgency: p.urgency}
+	urgency := p.urgency
+	if p.inFlightCount >= maxRoutineInFlight {
+		urgency = mesh.Urgent
+	}
+	o.writer.Reset(wire.GroupMessage{Type: wire.MessageGroupUpdate, Sequence: update.sequence, AckUrgency: urgency})
+	update.items = o.appendRecords(p)
+	if len(p.queues[0])+len(p.queues[1]) == 0 {
+		p.queues, p.urgency, p.flushTime = [2][]item{}, mesh.Routine, mesh.Never
+	}
+	if len(update.items) == 0 {
+		return
+	}
+	path, timeout := o.selectPath(now, p, urgency)
+	if path.Site != 0 {
+		o.sender.Send(now, path, urgency, o.writer.Bytes()) // A refusal counts as a loss.
+	}
+	update.deadline = now.Add(timeout)
+	p.updates = append(p.updates, update)
+	if p.inFlightCount++; p.silenceTime == 0 {
+		p.silenceTime = now
+	}
+}
+
+func (o *outbox) appendRecords(p *peer) (items []sentItem) {
+	queryCount := 0
+	for index := range p.queues {
+		for queue := &p.queues[index]; len(*queue) > 0; *queue = (*queue)[1:] {
+			if len(o.writer.Bytes())+wire.MaxGroupRecordSize > wire.MaxMessageSize || len(items) == maxRecordsPerUpdate || queryCount == maxQueriesPerUpdate {
+				return items
+			}
+			next := (*queue)[0]
+			state := next.getDelivery()
+			if (*queue)[0] = nil; state.queuedSite == p.site {
+				state.queuedSite = 0
+			}
+			if o.record = (wire.GroupRecord{}); state.isAcknowledged() || !next.fillRecord(p.site, &o.record) {
+				continue
+			}
+			o.writer.AppendRecord(&o.record)
+			if items = append(items, sentItem{next, state.revision}); o.record.Kind == wire.RecordQuery {
+				queryCount++
+			}
+		}
+	}
+	return items
+}
+
+// selectPath alternates between the path of the last decision, which P6 relies on, and the live paths, because that one may have died since.
+func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path mesh.Path, timeout time.Duration) {
+	path, roundTrip, isLive := o.prober.SelectControlPath(now, p.site, p.attempt/2)
+	if !isLive || p.attempt%2 == 0 && p.preferredPath.Site != 0 {
+		path = p.preferredPath
+	}
+	switch {
+	case !isLive && urgency == mesh.Routine:
+		p.attempt = max(p.attempt, lossAttempt)
+		return path, silentTimeout
+	case p.attempt > 0 || !isLive:
+		return path, min(time.Duration(p.attempt/2+1)*retryStep, maxRetryTimeout)
+	case urgency == mesh.Urgent:
+		return path, min(roundTrip+urgentMargin, maxFirstTimeout)
+	}
+	return path, min(roundTrip+routineMargin, maxFirstTimeout)
+}
+
+// handleAck returns the items of the acknowledged update in record order, with nil for each deferred one, and how long the site was silent.
+func (o *outbox) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage) (items []sentItem, silence time.Duration) {
+	p := o.peers[path.Site]
+	if p == nil {
+		return nil, 0
+	}
+	index := slices.IndexFunc(p.updates, func(update sentUpdate) bool { return update.sequence == ack.Sequence })
+	if index < 0 {
+		return nil, 0
+	}
+	update := p.updates[index]
+	if p.updates = slices.Delete(p.updates, index, index+1); update.deadline != mesh.Never {
+		p.inFlightCount--
+	}
+	if p.silenceTime != 0 {
+		silence = now.Sub(p.silenceTime)
+	}
+	if p.attempt > 0 {
+		p.preferredPath = path
+	}
+	p.attempt, p.silenceTime = 0, 0
+	for _, deferredIndex := range ack.DeferredIndexes {
+		if int(deferredIndex) < len(update.items) && update.items[deferredIndex].item != nil {
+			o.repeatItem(p, update.items[deferredIndex], update.urgency, now.Add(routineDelay))
+			update.items[deferredIndex].item = nil
+		}
+	}
+	for _, sent := range update.items {
+		if sent.item != nil {
+			state := sent.getDelivery()
+			state.ackedRevision = max(state.ackedRevision, sent.revision)
+		}
+	}
+	if p.flushTime != mesh.Never { // The window may have opened.
+		o.schedulePeer(p, p.flushTime)
+	}
+	return update.items, silence
+}

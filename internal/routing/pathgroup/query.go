@@ -1,0 +1,166 @@
+package pathgroup
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// A gateway that has rebooted, or has taken over from another, sees flows whose beginning it missed.
+// It asks the sites that could hold such a flow for its group and its initiator.
+
+// queryExpiryInterval is the resolution of the timeouts of queries.
+const queryExpiryInterval = 50 * time.Millisecond
+
+// Answer is the result of a query.
+type Answer struct {
+	Key mesh.ConnectionKey
+	// Site is the one that knows the connection. It is 0 if none does, and Initiator and Cookie are then zero.
+	Site      mesh.SiteID
+	Initiator mesh.Initiator
+	Cookie    uint64
+	// HasLostState means that a site may have forgotten the connection. IsIncomplete means that a site did not answer in time.
+	HasLostState, IsIncomplete bool
+
+	handle Handle
+}
+
+type query struct {
+	answer          Answer
+	deadline        mesh.Time
+	unansweredCount int // 0 once it has ended
+}
+
+// siteQuery is the item that asks one site.
+type siteQuery struct {
+	delivery
+	*query
+	isAnswered bool
+}
+
+// fillRecord implements item.
+func (q *siteQuery) fillRecord(_ mesh.SiteID, record *wire.GroupRecord) bool {
+	record.Kind, record.Key = wire.RecordQuery, q.answer.Key
+	return q.unansweredCount > 0
+}
+
+type queryIndex struct {
+	byKey      map[mesh.ConnectionKey]*query
+	running    []*query // may contain ended ones
+	expiryTime mesh.Time
+}
+
+// QueryTuple asks sites about the connection with key, unless a query for it is running. An EventAnswered follows once all
+// have answered, or after timeout. The caller bounds the number of queries, because each holds a connection or a flow of its own.
+func (t *Table) QueryTuple(now mesh.Time, key mesh.ConnectionKey, sites []mesh.SiteID, timeout time.Duration) {
+	if t.queries.byKey[key] != nil {
+		return
+	}
+	started := &query{answer: Answer{Key: key}, deadline: now.Add(timeout), unansweredCount: len(sites)}
+	if len(sites) == 0 {
+		t.endQuery(now, started)
+		return
+	}
+	t.queries.byKey[key], t.queries.running = started, append(t.queries.running, started)
+	for _, site := range sites {
+		t.outbox.enqueueChange(now, site, &siteQuery{query: started}, mesh.Urgent)
+	}
+}
+
+func (t *Table) expireQueries(now mesh.Time) {
+	if now < t.queries.expiryTime {
+		return
+	}
+	t.queries.expiryTime = now.Add(queryExpiryInterval)
+	t.queries.running = slices.DeleteFunc(t.queries.running, func(running *query) bool {
+		if running.unansweredCount > 0 && now >= running.deadline {
+			running.answer.IsIncomplete = true
+			t.endQuery(now, running)
+		}
+		return running.unansweredCount == 0
+	})
+}
+
+func (t *Table) endQuery(now mesh.Time, ended *query) {
+	ended.unansweredCount = 0
+	delete(t.queries.byKey, ended.answer.Key)
+	group := t.FindGroup(now, ended.answer.handle)
+	if group != nil {
+		ended.answer.Site = group.Site()
+	}
+	t.emitEvent(now, Event{Kind: EventAnswered, Group: group, Answer: &ended.answer})
+}
+
+// appendAnswer adds the answer to a query of site to the acknowledgement. A site learns only of the groups that lead to it.
+func (t *Table) appendAnswer(now mesh.Time, site mesh.SiteID, queryIndex uint16, key mesh.ConnectionKey) {
+	record := wire.GroupRecord{Kind: wire.RecordAnswer}
+	var group *Group
+	if t.options.FindConnection != nil {
+		var handle Handle
+		record.Answer, handle = t.options.FindConnection(now, site, key)
+		group = t.FindGroup(now, handle)
+	}
+	if member := t.FindMemberByTuple(key); member != nil && member.group.Site() == site {
+		record.Answer.IsKnown, group = true, member.group
+	}
+	if groupRecord := (wire.GroupRecord{}); group != nil && group.fillRecord(site, &groupRecord) {
+		t.ackWriter.AppendRecord(&groupRecord)
+		record.Label, record.Answer.IsOwned = group.Label, group.IsOwned
+	}
+	record.Answer.QueryIndex = queryIndex
+	t.ackWriter.AppendRecord(&record)
+}
+
+// handleAnswers takes the records of an acknowledgement, and the items of its update.
+func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem, records []wire.GroupRecord) {
+	for index := range records {
+		record := &records[index]
+		if record.Kind != wire.RecordAnswer || int(record.Answer.QueryIndex) >= len(items) {
+			continue
+		}
+		asked, isQuery := items[record.Answer.QueryIndex].item.(*siteQuery)
+		if !isQuery || asked.isAnswered || asked.unansweredCount == 0 {
+			continue
+		}
+		var group *Group
+		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
+			group = t.learnGroup(now, site, &records[index-1])
+		}
+		asked.isAnswered = true
+		asked.answer.mergeAnswer(site, &record.Answer, group)
+		if asked.unansweredCount--; asked.unansweredCount == 0 {
+			t.endQuery(now, asked.query)
+		}
+	}
+}
+
+// learnGroup returns the group of the record that accompanies an answer, or nil if it does not lead to site.
+func (t *Table) learnGroup(now mesh.Time, site mesh.SiteID, record *wire.GroupRecord) *Group {
+	switch record.Kind {
+	case wire.RecordReturn:
+		t.adoptGroup(now, record)
+		if group := t.groups[record.Label]; group != nil && group.Site() == site {
+			return group
+		}
+	case wire.RecordGroup:
+		// An acknowledgement has no position among the site's updates, so it replaces none of them.
+		if t.findMirror(now, site, record.Label) == nil {
+			t.directory.applyRecord(mirrorKey{site, record.Label}, &record.State)
+		}
+		return t.findMirror(now, site, record.Label)
+	}
+	return nil
+}
+
+// mergeAnswer prefers a site that holds the connection's group.
+func (a *Answer) mergeAnswer(site mesh.SiteID, answer *wire.TupleAnswer, group *Group) {
+	a.HasLostState = a.HasLostState || answer.HasLostState
+	if answer.IsKnown && (a.Site == 0 || group != nil) {
+		a.Site, a.Initiator, a.Cookie = site, answer.Initiator, answer.Cookie
+	}
+	if group != nil {
+		a.handle = group.Handle
+	}
+}
