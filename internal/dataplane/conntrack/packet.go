@@ -1,0 +1,319 @@
+package conntrack
+
+import (
+	"math"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// splitRate is the rate in either direction above which a flow gets a group of its own. Such a flow also loses its second path.
+	splitRate = mesh.MaxCopiedRate
+	// maxReorderTime is the number of seconds for which a packet can be overtaken.
+	maxReorderTime = 10
+)
+
+// Packet describes one packet, or several consecutive ones of a flow. The caller has checked that each address belongs to its site.
+type Packet struct {
+	Time    mesh.Time
+	Segment mesh.SegmentID
+	Routes  *rib.Table // of Segment, under the active version
+	// Header has the tuple of the first fragment for a later one that the local host sends. See FragmentTracker.
+	Header *ippacket.Header
+	Data   []byte // the packet; only an ICMP error needs it
+	Size   int    // in bytes
+}
+
+// Verdict is what the forwarder must do with a packet.
+type Verdict uint8
+
+const (
+	// VerdictForward sends the packet on Result.Route, or delivers it.
+	VerdictForward Verdict = iota
+	// VerdictHold keeps the packet, to be tracked again after AssignGroup or ApplyAnswer.
+	VerdictHold
+	// VerdictDeny drops the packet, because Result.Policy denies its flow.
+	VerdictDeny
+	// VerdictReset is VerdictDeny for a TCP connection whose initiator nobody knows. Its sender gets a reset instead of a stall.
+	VerdictReset
+	// VerdictSuspended drops the packet, because the policy forbids the path of its group.
+	VerdictSuspended
+	// VerdictTableFull drops the first packet of a flow whose host or site has used its share of the table.
+	VerdictTableFull
+)
+
+// Request is work for the routing core. It may accompany any verdict, and is repeated until it has been done.
+type Request uint8
+
+const (
+	// RequestNone is the usual case.
+	RequestNone Request = iota
+	// RequestPlacement asks for pathgroup.Table.OpenGroup with Result.Class, and then for AssignGroup.
+	RequestPlacement
+	// RequestQuery asks for pathgroup.Table.QueryTuple with the result of ListQuerySites, and then for ApplyAnswer.
+	RequestQuery
+	// RequestSplit asks for pathgroup.Table.SplitConnection with Result.Rate.
+	RequestSplit
+)
+
+// Result is the outcome of tracking a packet.
+type Result struct {
+	Verdict Verdict
+	Request Request
+	Key     mesh.ConnectionKey
+	// Policy is that of the group's owner where known, and otherwise the local classification.
+	Policy policy.ID
+	Route  *pathgroup.Route // nil if the connection has no group
+	Class  pathgroup.Class  // RequestPlacement only
+	Rate   units.Rate       // RequestSplit only
+}
+
+// TrackOutbound judges a packet from the LAN. With VerdictForward it fills the connection's fields of header, and the caller
+// completes it with Route.FillHeader. It allocates nothing.
+func (t *Table) TrackOutbound(packet *Packet, header *wire.FlowHeader) (result Result) {
+	result.Key = newKey(packet.Segment, packet.Header.Tuple)
+	isRelated := t.findRelatedKey(packet, 0, &result.Key)
+	s, hash := t.lockShard(&result.Key)
+	defer s.mutex.Unlock()
+	c, slot := s.findConnection(&result.Key, hash)
+	if c == nil || packet.Header.IsOpening {
+		if c, slot = s.openConnection(packet, hash, slot, t.describeOutbound(packet, &result.Key), &result); c == nil {
+			return result
+		}
+	}
+	if !t.admitPacket(packet, c, &result) {
+		return result
+	}
+	if result.Route == nil && !t.joinGroup(packet, c, &result) {
+		result.Verdict = VerdictHold
+		return result
+	}
+	s.recordPacket(packet, slot, senderLocal, isRelated)
+	if result.Route.CountSent(packet.Size); result.Route.IsSuspended {
+		result.Verdict = VerdictSuspended
+	}
+	*header = wire.FlowHeader{Segment: packet.Segment, Initiator: c.initiator, NeedsCookie: c.initiator == mesh.InitiatorRemote && c.cookie == 0}
+	if c.initiator == mesh.InitiatorLocal && !c.hasFlags(flagPeerHasCookie) {
+		header.Cookie = c.cookie
+	}
+	return result
+}
+
+// TrackInbound judges a packet that arrived on path with header. It allocates only for a new mirror or epoch.
+func (t *Table) TrackInbound(packet *Packet, path mesh.Path, header *wire.FlowHeader) (result Result) {
+	if packet.Header.IsLaterFragment { // No host reassembles a datagram whose first fragment was denied.
+		return Result{Policy: policy.DefaultID}
+	}
+	result.Key = newKey(packet.Segment, packet.Header.Tuple.Reverse())
+	isRelated := t.findRelatedKey(packet, path.Site, &result.Key)
+	s, hash := t.lockShard(&result.Key)
+	defer s.mutex.Unlock()
+	c, slot := s.findConnection(&result.Key, hash)
+	if c == nil || packet.Header.IsOpening {
+		if c, slot = s.openConnection(packet, hash, slot, s.describeInbound(packet, path.Site, header, &result.Key), &result); c == nil {
+			return result
+		}
+	}
+	if !isRelated {
+		t.followHeader(packet.Time, c, path, header)
+	}
+	if !t.admitPacket(packet, c, &result) {
+		return result
+	}
+	if s.recordPacket(packet, slot, senderRemote, isRelated); result.Route != nil {
+		result.Route.CountReceived(packet.Size)
+	}
+	return result
+}
+
+// findRelatedKey replaces key for an ICMP error that reports on a known connection, whose verdict and group it then shares.
+// site is the one that sent the error, or 0 for the LAN.
+func (t *Table) findRelatedKey(packet *Packet, site mesh.SiteID, key *mesh.ConnectionKey) bool {
+	if !packet.Header.IsICMPError {
+		return false
+	}
+	quoted, ok := packet.Header.ParseQuotedTuple(packet.Data)
+	if site == 0 {
+		quoted = quoted.Reverse()
+	} else if ok {
+		ok = packet.Routes.OwnsAddress(site, quoted.Destination.Addr())
+	}
+	related := newKey(packet.Segment, quoted)
+	if ok && t.visitConnection(&related, func(*shard, *connection) {}) {
+		*key = related
+		return true
+	}
+	return false
+}
+
+// describeOutbound returns the connection that a packet from the LAN would create.
+func (t *Table) describeOutbound(packet *Packet, key *mesh.ConnectionKey) (c connection) {
+	c.identity = identity{key: *key, originSite: t.options.Site, isLocalFirst: true, isOpened: packet.Header.IsOpening}
+	// Without an opening packet, a flow may be older than this gateway's state, or have begun at another gateway of its LAN.
+	c.setFlag(flagInDoubt, t.hasLostState(packet.Time))
+	c.isQuerying = !c.isOpened && (c.isTCP() || c.hasFlags(flagInDoubt) || isSharedAddress(packet.Routes, packet.Header.Tuple.Source.Addr()))
+	if !c.isQuerying {
+		c.initiator = mesh.InitiatorLocal
+	}
+	return c
+}
+
+// describeInbound returns the connection that a packet of site would create.
+func (s *shard) describeInbound(packet *Packet, site mesh.SiteID, header *wire.FlowHeader, key *mesh.ConnectionKey) (c connection) {
+	c.identity, c.remoteSite = identity{key: *key, originSite: site, isOpened: packet.Header.IsOpening}, site
+	switch {
+	case c.isOpened || header.Initiator == mesh.InitiatorRemote:
+		c.initiator = mesh.InitiatorRemote
+	case header.Initiator == mesh.InitiatorLocal && header.Cookie == s.computeCookie(key):
+		c.initiator = mesh.InitiatorLocal
+	}
+	// The answer has the cookie that the header lacks, and the group if it is one of the local site.
+	c.isQuerying = !c.isOpened && (header.IsOwned || c.initiator == mesh.InitiatorUnknown && header.Initiator == mesh.InitiatorLocal)
+	return c
+}
+
+// openConnection takes a packet without a connection, or one that is never a reply. slot is that of the connection with its key, or 0.
+// It returns the connection of the packet, or nil with the verdict in result.
+func (s *shard) openConnection(packet *Packet, hash, slot uint32, opened connection, result *Result) (*connection, uint32) {
+	selected, isHopeless := s.table.judgeConnection(packet.Routes, &opened, packet.Header.DSCP)
+	result.Policy = selected.ID
+	if isHopeless { // No packet of the flow has passed, so it needs no state, and a denied flood costs none.
+		result.Verdict = opened.getDenialVerdict()
+		return nil, 0
+	}
+	if slot != 0 {
+		existing, _ := s.table.slots.getSlot(slot)
+		if existing.version != opened.version {
+			s.table.judgeConnection(packet.Routes, existing, packet.Header.DSCP)
+		}
+		if !existing.isReplacedBy(opened.getFirstSender(), packet.Header) {
+			return existing, slot
+		}
+		s.removeConnection(slot)
+	}
+	result.Verdict = VerdictTableFull
+	if !s.makeRoom(&opened, selected.IsCritical()) {
+		return nil, 0
+	}
+	if opened.initiator == mesh.InitiatorLocal {
+		opened.cookie = s.computeCookie(&opened.key)
+	}
+	// The previous second makes admitPacket count the flow and issue its query.
+	opened.tcp.initial, opened.lastSecond = packet.Header.TCPSequence, toSecond(packet.Time)-1
+	c, slot := s.addConnection(&opened, hash)
+	if c != nil {
+		result.Verdict = VerdictForward
+	}
+	return c, slot
+}
+
+func (c *connection) getDenialVerdict() Verdict {
+	if c.isTCP() && c.initiator == mesh.InitiatorUnknown {
+		return VerdictReset
+	}
+	return VerdictDeny
+}
+
+// admitPacket reports whether a packet of c may pass. It sets all of result but Class.
+func (t *Table) admitPacket(packet *Packet, c *connection, result *Result) bool {
+	if c.version != uint32(packet.Routes.Version) {
+		t.judgeConnection(packet.Routes, c, packet.Header.DSCP)
+	}
+	result.Policy, result.Route = c.policy, t.options.Groups.FindRoute(c.group)
+	if second := toSecond(packet.Time); second > c.lastSecond {
+		t.reviewConnection(packet, c, second, result)
+	}
+	if c.hasFlags(flagDenied) {
+		if result.Verdict = c.getDenialVerdict(); c.isQuerying && c.initiator == mesh.InitiatorUnknown {
+			result.Verdict = VerdictHold
+		}
+		return false
+	}
+	if result.Route != nil && result.Route.HasRecord() {
+		result.Policy = result.Route.PolicyID()
+	}
+	return true
+}
+
+// recordPacket takes a packet that passes. One that is held counts when it is tracked again.
+func (s *shard) recordPacket(packet *Packet, slot uint32, from sender, isRelated bool) {
+	c, _ := s.table.slots.getSlot(slot)
+	c.byteCounts[from] = uint32(min(uint64(c.byteCounts[from])+uint64(packet.Size), math.MaxUint32))
+	if !isRelated {
+		previousFlags, previousCount := c.tcpFlags, c.dnsQueryCount
+		if c.updateProtocolState(from, packet.Header); c.tcpFlags != previousFlags || c.dnsQueryCount < previousCount {
+			s.updateTimer(slot)
+		}
+	}
+}
+
+// reviewConnection does the work that a connection needs at most once a second, at its first packet in that second.
+func (t *Table) reviewConnection(packet *Packet, c *connection, second uint32, result *Result) {
+	rate := 8 * units.Rate(max(c.byteCounts[senderLocal], c.byteCounts[senderRemote]))
+	if second != c.lastSecond+1 {
+		rate = 0
+	}
+	c.lastSecond, c.byteCounts = second, [2]uint32{}
+	if route := result.Route; route != nil && !packet.Routes.OwnsAddress(route.Site(), c.key.RemoteEndpoint().Addr()) {
+		c.group, c.remoteSite, result.Route = 0, 0, nil // An edit or a withdrawal has moved the address, and that site drops the packets.
+	} else if route != nil {
+		route.CountFlow()
+		c.remoteSite = route.Site()
+	}
+	switch {
+	case c.isQuerying:
+		result.Request = RequestQuery
+	case rate > splitRate && result.Route != nil && result.Route.IsOwned:
+		result.Request, result.Rate = RequestSplit, rate
+	}
+}
+
+// joinGroup gives c, which has no group, an open one, and reports whether there was one.
+func (t *Table) joinGroup(packet *Packet, c *connection, result *Result) bool {
+	if c.isQuerying { // The remote site may still have the connection in a group.
+		return false
+	}
+	class := pathgroup.Class{Segment: packet.Segment, Policy: c.policy, MayHaveSecondPath: true}
+	address := c.key.RemoteEndpoint().Addr()
+	class.Destination, _ = packet.Routes.LookupDestination(address)
+	if class.Destination.Service != 0 && c.remoteSite != 0 && packet.Routes.OwnsAddress(c.remoteSite, address) {
+		class.FormerSite = c.remoteSite
+	}
+	if result.Route = t.options.Groups.JoinGroup(packet.Time, class, packet.Routes.Version); result.Route == nil {
+		result.Request, result.Class = RequestPlacement, class
+		return false
+	}
+	c.group, c.remoteSite = result.Route.Handle, result.Route.Site()
+	result.Route.CountFlow()
+	return true
+}
+
+// followHeader applies what the header of an inbound packet says about c and its group.
+func (t *Table) followHeader(now mesh.Time, c *connection, path mesh.Path, header *wire.FlowHeader) {
+	c.setFlag(flagPeerHasCookie, !header.NeedsCookie)
+	if c.initiator == mesh.InitiatorRemote && header.Cookie != 0 && header.Cookie != c.cookie {
+		c.cookie = header.Cookie
+		c.commitIdentity()
+	}
+	if header.IsOwned {
+		return
+	}
+	current := t.options.Groups.FindRoute(c.group)
+	mirror := t.options.Groups.ObservePacket(path, header, current)
+	switch {
+	case mirror == nil || mirror.Handle == c.group || mirror.Handle == c.previousGroup && toSecond(now) < c.previousEndSecond:
+	case current != nil && current.IsOwned && (current.Site() != path.Site || t.options.Site < path.Site):
+		// Both ends have given the connection a group. That of the lower site ID stays, and the other end follows it.
+	default:
+		c.previousGroup, c.previousEndSecond = c.group, toSecond(now)+maxReorderTime
+		if c.group = mirror.Handle; c.remoteSite != path.Site {
+			c.remoteSite, c.version = path.Site, 0 // A denial may apply to some sites of a service only.
+		}
+	}
+}
