@@ -1,10 +1,8 @@
 package forwarder
 
 import (
-	"cmp"
-	"net/netip"
-
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
@@ -17,9 +15,6 @@ const (
 	turnCost = 256 << 10
 	// readAheadCost is what it reads, and forwards of critical flows.
 	readAheadCost = 4 * turnCost
-
-	// fragmentCacheSize is the number of other fragmented datagrams that may begin between two fragments of one.
-	fragmentCacheSize = 4096
 )
 
 // egress is the state of the goroutine that reads one queue of the device.
@@ -34,15 +29,7 @@ type egress struct {
 	lastTuple policy.FiveTuple
 	lastEntry *entry
 
-	// The tuples of recent first fragments. When the first map is full, it replaces the second.
-	firstFragments, olderFirstFragments map[datagramKey]policy.FiveTuple
-}
-
-// datagramKey is what the fragments of one datagram have in common.
-type datagramKey struct {
-	source, destination netip.Addr
-	id                  uint32
-	protocol            policy.Protocol // 0 for IPv6, whose later fragments need not name it
+	fragments conntrack.FragmentTracker
 }
 
 func (f *Forwarder) newEgress() *egress {
@@ -100,14 +87,37 @@ func (w *egress) acceptFrame(data []byte) {
 		return
 	}
 	read := frame{packet: data[ippacket.OffloadHeaderSize:], offload: offload}
-	if read.entry = w.selectEntry(&header, read.packet); read.entry == nil {
+	if header.IsFragment {
+		w.acceptFragment(&read, &header)
+	} else {
+		w.acceptPacket(&read, &header)
+	}
+}
+
+// acceptFragment is acceptPacket once the first fragment of the datagram has shown its ports.
+func (w *egress) acceptFragment(read *frame, header *ippacket.Header) {
+	result := w.fragments.ResolveFragment(clock.Read(), mesh.DefaultSegment, header, read.packet)
+	if result.DropCount > 0 {
+		w.countDrops(DropIncomplete, uint64(result.DropCount))
+	}
+	if result.IsResolved {
+		w.acceptPacket(read, header)
+	}
+	for _, packet := range result.Released {
+		header.Parse(packet) // It was valid when it was held.
+		w.acceptFragment(&frame{packet: packet}, header)
+	}
+}
+
+func (w *egress) acceptPacket(read *frame, header *ippacket.Header) {
+	if read.entry = w.selectEntry(header, read.packet); read.entry == nil {
 		return
 	}
-	if header.TCPFlags&ippacket.FlagSYN != 0 && !offload.IsSegmented() {
-		header.ClampMSS(w.segmenter.CompletePacket(read.packet, offload)[0], w.options.MTU)
+	if header.TCPFlags&ippacket.FlagSYN != 0 && !read.offload.IsSegmented() {
+		header.ClampMSS(w.segmenter.CompletePacket(read.packet, read.offload)[0], w.options.MTU)
 		read.offload = ippacket.Offload{}
 	}
-	if w.recordFrame(&read, &header) && !w.selectBacklog(read.state.label.priority).pushFrame(&read) {
+	if w.recordFrame(read, header) && !w.selectBacklog(read.state.label.priority).pushFrame(read) {
 		w.countDrop(DropOverload)
 	}
 }
@@ -175,9 +185,6 @@ func (f *Forwarder) sendOrRefuse(run *packetRun, e *entry, state *forwardingStat
 
 // selectEntry returns the flow of a packet. If there can be none, it counts a drop and returns nil.
 func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
-	if header.IsFragment {
-		w.resolveFragment(header)
-	}
 	if w.lastEntry != nil && header.Tuple == w.lastTuple && !header.IsICMPError && !header.IsOpening {
 		return w.lastEntry
 	}
@@ -205,20 +212,4 @@ func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
 	}
 	w.lastTuple, w.lastEntry = header.Tuple, w.ensureEntry(active, header.Tuple, header, forwardingPaths{})
 	return w.lastEntry
-}
-
-// resolveFragment gives a later fragment the tuple of its first fragment. Without one, it belongs to a flow with no ports.
-func (w *egress) resolveFragment(header *ippacket.Header) {
-	key := datagramKey{source: header.Tuple.Source.Addr(), destination: header.Tuple.Destination.Addr(), id: header.FragmentID}
-	if key.source.Is4() {
-		key.protocol = header.Tuple.Protocol
-	}
-	if header.IsLaterFragment {
-		header.Tuple = cmp.Or(w.firstFragments[key], w.olderFirstFragments[key], header.Tuple)
-		return
-	}
-	if w.firstFragments == nil || len(w.firstFragments) == fragmentCacheSize {
-		w.firstFragments, w.olderFirstFragments = make(map[datagramKey]policy.FiveTuple), w.firstFragments
-	}
-	w.firstFragments[key] = header.Tuple
 }

@@ -140,8 +140,16 @@ func TestFragmentsAndICMPErrorsFollowTheirFlow(t *testing.T) {
 	if clientCount, serverCount := m.client.table.OwnedCount(), m.server.table.OwnedCount(); clientCount != 1 || serverCount != 0 {
 		t.Errorf("client owns %d flows and server %d, expected 1 and 0", clientCount, serverCount)
 	}
-	// A fragment that overtakes the first one is delivered too.
-	m.client.transferPackets(m.server, ippackettest.MarkFragment(ippackettest.NewPacket(serverTuple, 0, make([]byte, 8)), 8, 24))
+}
+
+func TestFragmentThatOvertakesTheFirstOneSharesItsVerdict(t *testing.T) {
+	m := newTestMesh(t)
+	m.applyEdit("create policy sip match.dst_ports=[80]")
+	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
+	first := ippackettest.MarkFragment(newPacket(udpTuple, 0, 1, 2, 3, 4), 7, 0)
+	later := ippackettest.MarkFragment(ippackettest.NewPacket(udpTuple, 0, make([]byte, 8)), 7, 24)
+	m.client.injectPackets(later, first)
+	m.server.expectPackets(first, later)
 }
 
 func TestMSSIsClamped(t *testing.T) {
