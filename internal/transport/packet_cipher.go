@@ -16,7 +16,9 @@ import (
 // layer encrypts its output again: the tag as one AES block, and the ciphertext with the result as a synthetic IV.
 // Different packets thus get different keystreams, and no tag reveals the authentication key.
 // The outer layer is a bijection under independent keys, so an attack on both layers is also one on the inner AEAD alone.
+// That is the construction of wire version 3. siv_cipher.go has the next one.
 type PacketCipher struct {
+	isSIV     bool
 	inner     cipher.AEAD
 	tagCipher cipher.Block
 	// streamCipher serves as a stream cipher, and its tag is discarded. Unlike cipher.NewCTR, it does not allocate.
@@ -28,15 +30,19 @@ type CipherScratch struct {
 	nonce       wire.Nonce
 	iv          [wire.TagSize]byte
 	innerPacket []byte
+	macOutput   []byte
 }
 
 // newPacketCiphers returns the ciphers of a session's two directions, which share the outer layer.
-func newPacketCiphers(newAEAD func([32]byte) cipher.AEAD, sendKey, receiveKey [32]byte) (send, receive *PacketCipher) {
+func newPacketCiphers(newAEAD func([32]byte) cipher.AEAD, wireVersion uint8, sendKey, receiveKey [32]byte) (send, receive *PacketCipher) {
 	var sharedKey [32]byte
 	subtle.XORBytes(sharedKey[:], sendKey[:], receiveKey[:])
 	tagCipher, streamCipher := newAES(deriveKey(sharedKey, "pathmesh tag key")), newAEAD(deriveKey(sharedKey, "pathmesh stream key"))
 	newCipher := func(key [32]byte) *PacketCipher {
-		return &PacketCipher{inner: newAEAD(deriveKey(key, "pathmesh inner key")), tagCipher: tagCipher, streamCipher: streamCipher}
+		return &PacketCipher{
+			isSIV: wireVersion >= wire.GroupVersion,
+			inner: newAEAD(deriveKey(key, "pathmesh inner key")), tagCipher: tagCipher, streamCipher: streamCipher,
+		}
 	}
 	return newCipher(sendKey), newCipher(receiveKey)
 }
@@ -51,6 +57,9 @@ func deriveKey(secret [32]byte, info string) [32]byte {
 
 // Seal appends the ciphertext and the tag to buffer, with the rules of cipher.AEAD on overlap.
 func (c *PacketCipher) Seal(scratch *CipherScratch, buffer []byte, nonce wire.Nonce, plaintext, associatedData []byte) []byte {
+	if c.isSIV {
+		return c.sealSIV(scratch, buffer, nonce, plaintext, associatedData)
+	}
 	scratch.nonce = nonce
 	packet := c.inner.Seal(buffer, scratch.nonce[:], plaintext, associatedData)
 	ciphertext, tag := packet[len(buffer):len(packet)-wire.TagSize], packet[len(packet)-wire.TagSize:]
@@ -62,6 +71,9 @@ func (c *PacketCipher) Seal(scratch *CipherScratch, buffer []byte, nonce wire.No
 
 // Open authenticates ciphertext, which ends with its tag, and appends the plaintext to buffer, with the rules of cipher.AEAD on overlap.
 func (c *PacketCipher) Open(scratch *CipherScratch, buffer []byte, nonce wire.Nonce, ciphertext, associatedData []byte) ([]byte, error) {
+	if c.isSIV {
+		return c.openSIV(scratch, buffer, nonce, ciphertext, associatedData)
+	}
 	if tagOffset := len(ciphertext) - wire.TagSize; tagOffset >= 0 {
 		iv := ciphertext[tagOffset:]
 		ciphertext = c.streamCipher.Seal(scratch.innerPacket[:0], iv[:len(nonce)], ciphertext[:tagOffset], nil)

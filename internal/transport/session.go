@@ -38,7 +38,7 @@ type SessionKeys struct {
 
 // NewSessionKeys returns the ciphers, on AES-GCM, for the keys of the two directions.
 func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8) SessionKeys {
-	sendCipher, receiveCipher := newPacketCiphers(newAESGCM, sendKey, receiveKey)
+	sendCipher, receiveCipher := newPacketCiphers(newAESGCM, wire.MaxVersion, sendKey, receiveKey)
 	return SessionKeys{SendCipher: sendCipher, ReceiveCipher: receiveCipher, SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
 }
 
@@ -74,7 +74,7 @@ func (t *Transport) newSession(
 		PeerBootNonce: remote.BootNonce, WireVersion: min(t.versions.Highest, remote.MaxVersion),
 		PeerFeatureLevel: config.FeatureLevel(remote.MaxFeatureLevel),
 	}
-	keys.SendCipher, keys.ReceiveCipher = newPacketCiphers(newAEAD, sendState.UnsafeKey(), receiveState.UnsafeKey())
+	keys.SendCipher, keys.ReceiveCipher = newPacketCiphers(newAEAD, keys.WireVersion, sendState.UnsafeKey(), receiveState.UnsafeKey())
 	return &session{
 		keys:         keys,
 		handshakeID:  id,
