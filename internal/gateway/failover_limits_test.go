@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 func TestTargetOpensItsNATForFailoverWithoutRelays(t *testing.T) {
@@ -34,5 +35,21 @@ func TestRestartedTargetOpensItsNATForFailoverWithoutRelays(t *testing.T) {
 func placeCellularUplinkBehindNAT(site *config.SiteSpec) {
 	if !site.Relay {
 		site.Uplinks[lte].NAT, site.Uplinks[lte].Endpoint = true, netip.AddrPort{}
+	}
+}
+
+// The flow starts on a path that has just failed, so the target knows no owner. The same fault has taken its relays.
+func TestTargetOpensItsNATAsSoonAsItsRelaysAreDown(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 170 * time.Millisecond {
+		f := newFixtureWithInventory(t, newModifiedInventory(placeCellularUplinkBehindNAT))
+		if err := f.source.Flows().Close(f.Now, f.openFlow(toTarget, "default")); err != nil {
+			t.Fatal(err)
+		}
+		f.RunFor(3*time.Second + offset)
+		failUplinks(f.Nodes[0], mpls, isp, lte)
+		failUplinks(f.Nodes[1], mpls, isp, lte)
+		failUplinks(f.target, mpls, isp)
+		id := f.openFlow(toTarget, "voice")
+		f.waitUntil(mesh.MaxFailoverTime, "a failover to the cellular uplink", func() bool { return f.decisions[id].Path.Remote == lte })
 	}
 }

@@ -131,3 +131,21 @@ func TestFirstFlowIsExpectedToPassOverADefaultPathThatHasJustRecovered(t *testin
 	}
 	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
 }
+
+// The flow waits for its dead default path. Meanwhile the tunnels that have answered go down briefly, and answer again.
+func TestShortOutageOfAlternativeDoesNotRestartTheWaitForTheDefaultPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.source.Impairments[mpls] = dropOneWay(true, 0)
+	f.target.Impairments[isp] = addDelay(5 * time.Millisecond)
+	requestTime := f.Now
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(1200 * time.Millisecond)
+	failUplinks(f.target, mpls, isp, lte)
+	for _, monitor := range f.source.Prober().FindPeer(toTarget.Site).Monitors() {
+		f.source.Prober().Test(f.Now, monitor)
+	}
+	f.RunFor(700 * time.Millisecond)
+	failUplinks(f.target)
+	f.waitUntil(mesh.MaxFailoverTime-f.Now.Sub(requestTime), "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+}

@@ -28,7 +28,7 @@ const (
 	// mappingRefreshInterval lets a mapping outlive one lost refresh.
 	mappingRefreshInterval = mappingLifetime / 3
 
-	// homeCheckInterval is the interval between two checks of the home relays.
+	// homeCheckInterval is the interval between two rounds of pings while no home relay answers.
 	homeCheckInterval = time.Second
 	// firstContactTimeout is how long after the start the home relays must have answered.
 	firstContactTimeout = 500 * time.Millisecond
@@ -111,6 +111,21 @@ func (t *Transport) isRelayAnswering(now mesh.Time, relay mesh.SiteID) bool {
 	return p != nil && p.current != nil && isRecent(now, p.current.activityTime, maxRelaySilence)
 }
 
+// canRelaySignal reports whether relay has lately been heard on a tunnel that has not gone down since.
+// The prober shows that seconds before maxRelaySilence does, and a failover to the local site may be waiting.
+func (t *Transport) canRelaySignal(now mesh.Time, relay mesh.SiteID) bool {
+	if !t.isRelayAnswering(now, relay) {
+		return false
+	}
+	p := t.peers.Get(relay)
+	for path := range allTunnelsBetween(t.local, p.site) {
+		if isRecent(now, p.getTunnel(path).receiveTime, maxRelaySilence) && !t.router.IsDown(path) {
+			return true
+		}
+	}
+	return false
+}
+
 // MaintainReachability keeps the local site reachable through relays. A caller that probes the home relays calls it on every tick.
 // The first call contacts the relays, which may have forwarded packets to the previous process (early.go). For a
 // site behind a NAT, later calls ping the backup relays while the home relays do not answer.
@@ -120,12 +135,10 @@ func (t *Transport) MaintainReachability(now mesh.Time) {
 		t.nextHomeCheckTime = now.Add(firstContactTimeout)
 		t.firstHomeCheckTime = t.nextHomeCheckTime
 		t.pingRelays(now, t.listStartupRelays(), scopeDirect)
-	case now >= t.nextHomeCheckTime:
+	case now >= t.nextHomeCheckTime && t.hasDynamicUplink() && !t.isHomeRelayAnswering(now):
 		t.nextHomeCheckTime = now.Add(homeCheckInterval)
-		if t.hasDynamicUplink() && !t.isHomeRelayAnswering(now) {
-			t.pingRelays(now, slices.Concat(t.homeRelays, t.listBackupRelays(t.site, t.homeRelays)), scopeAll)
-			t.openNATsToSites(now)
-		}
+		t.pingRelays(now, slices.Concat(t.homeRelays, t.listBackupRelays(t.site, t.homeRelays)), scopeAll)
+		t.openNATsToSites(now)
 	}
 }
 
@@ -133,7 +146,7 @@ func (t *Transport) MaintainReachability(now mesh.Time) {
 // Any site may own flows to the local one whose bindings never arrived, and needs such a tunnel for their failover.
 func (t *Transport) openNATsToSites(now mesh.Time) {
 	if now.Sub(t.firstHomeCheckTime) < homeCheckInterval ||
-		slices.ContainsFunc(t.config.Relays(), func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
+		slices.ContainsFunc(t.config.Relays(), func(relay mesh.SiteID) bool { return t.canRelaySignal(now, relay) }) {
 		return
 	}
 	for _, site := range t.listSitesToOpen(now) {
@@ -165,11 +178,12 @@ func (t *Transport) needsSignal(now mesh.Time, index mesh.UplinkIndex) bool {
 // isHomeRelayAnswering tells the other shards what this one knows, because a home relay may belong to any.
 func (t *Transport) isHomeRelayAnswering(now mesh.Time) bool {
 	for _, relay := range t.homeRelays {
-		if t.isRelayAnswering(now, relay) {
-			t.group.homeRelayTime.Store(int64(t.peers.Get(relay).current.activityTime))
+		if t.canRelaySignal(now, relay) {
+			t.group.homeRelayTime.Store(int64(now))
+			return true
 		}
 	}
-	return isRecent(now, mesh.Time(t.group.homeRelayTime.Load()), maxRelaySilence)
+	return slices.ContainsFunc(t.homeRelays, t.isForeign) && isRecent(now, mesh.Time(t.group.homeRelayTime.Load()), homeCheckInterval)
 }
 
 // listStartupRelays returns the home relays, and then the others among the inventory's first maxStartupRelayCount.

@@ -17,7 +17,7 @@ type Group struct {
 	Post func(now mesh.Time, shardIndex int, task Task)
 
 	bootNonce     uint64       // chosen by the first Transport
-	homeRelayTime atomic.Int64 // the mesh.Time at which a home relay was last heard
+	homeRelayTime atomic.Int64 // the mesh.Time at which a home relay was last known to answer
 }
 
 // isForeign reports whether another Transport of the group holds the state of site.

@@ -60,8 +60,9 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 	best, isWaiting, mayBeSlow := ranked.candidates[bestIndex].PathState, false, false
 	chosen, hasRecovered := best, best.RecoveryTime >= request.FirstAnswerTime
 	firstAnswerTime := max(request.FirstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
+	lastWaitTime := now.Add(maxSlowPathWait - request.Age)
 	// No timeout tells a slow tunnel from a dead one before the longest round trip that P3 accepts.
-	slowPathDeadline := min(firstAnswerTime.Add(mesh.MaxRoundTripAge), now.Add(maxSlowPathWait-request.Age))
+	slowPathDeadline := min(firstAnswerTime.Add(mesh.MaxRoundTripAge), lastWaitTime)
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
@@ -94,7 +95,9 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
 	}
-	deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout))
+	// The site may have been reachable since its first answer, so a later recovery extends the wait only up to lastWaitTime.
+	orderTimeout := min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)
+	deadline := max(request.FirstAnswerTime.Add(orderTimeout), min(firstAnswerTime.Add(orderTimeout), lastWaitTime))
 	if mayBeSlow {
 		deadline = max(deadline, slowPathDeadline)
 	}
