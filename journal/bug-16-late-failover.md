@@ -1,5 +1,8 @@
 # A failover exceeds 3 s
 
+**Open only for loss that takes every request** (the last section). The limit of a failover now includes a failed path's round trip of over 1.1 s, and [one deadline](one-failure-deadline.md) has replaced the
+mechanisms below. That closes the cases of packets in flight, held packets and the busy hub.
+
 Testers of routing and an audit (models) found it. [The deadline](failover-deadline.md) and [offers](offers.md) address a dying target, pauses and congestion. Their tests were not run again without those fixes.
 
 | Fault | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A queue that fills between two packets overrides the dwell time
 
+**Open only for a gap that lasts until the deadline.** With [one deadline](one-failure-deadline.md), a flow with a second path waits as long as any other. The rest of this file describes the earlier design.
+
 A developer (a model) found it. It is the remainder of [bug 74](bug-74-false-path-failures.md).
 
 A queue grows by k seconds a second up to a depth Q, and the path has a packet every i seconds. The receiver then sees a gap of up to min(k × i, Q) + i. P5 calls that no failure, because a packet in between would have arrived in between.

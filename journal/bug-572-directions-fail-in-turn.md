@@ -1,4 +1,4 @@
-# Bug 572: a path whose directions fail one after the other is left late (open)
+# Bug 572: a path whose directions fail one after the other is left late (fixed)
 
 **Found by** the lab's checker, in `random` seed 720101 at 268be96.
 
@@ -6,8 +6,7 @@
 
 **Cause.** After a rise in delay, `getVerdictDeadline` takes two directions that stop in turn for two queues. It then waits 1.1 s from the first missing inbound probe.
 
-**Open, not tried.** In one execution both directions fail, and the flow must leave within 3 s. In the other, an outbound queue of 2 s fills between two packets, and an inbound one of 1 s fills before the first
-late packet is echoed. Nothing is lost, so P5 forbids a move. The owner receives the same packets in both until after the 3 s. The gateway favors the queues, because they need one cause and the failures need three.
-That is no proof, as a review (a model) noted: behind the queues the peer receives packets from about 2.4 s, and could say so on another path.
+**Fix.** [One deadline](one-failure-deadline.md) has no such case. In the execution with two queues, the owner receives the same packets, and the flow now moves too. Their gaps add up to the deadline,
+so that is [bug 243](bug-243-deep-buffer.md).
 
-**Test.** `TestDirectionsThatFailOneAfterTheOtherAreExpectedToMissFailover` shows that the two look alike, and is the expected failure.
+**Test.** `TestDirectionsThatFailOneAfterTheOtherAreLeftInTime` plays both.

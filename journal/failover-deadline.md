@@ -1,5 +1,7 @@
 # A failover's steps follow from its deadline
 
+[One failure deadline](one-failure-deadline.md) has since replaced most of these timers.
+
 ## Problem
 
 At `ebf6fdc`, 46 of 1,665 simulated `random` seeds broke a promise, 29 of them `failover`, P3 or P5. The verdict, the search and the offer each had their own

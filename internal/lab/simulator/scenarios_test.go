@@ -13,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/simulator"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
@@ -137,21 +136,6 @@ func BenchmarkVeltora(b *testing.B) {
 				}
 				b.ReportMetric(s.Duration.Seconds()/wallTimes[s.EndTime()].Sub(wallTimes[s.Warmup]).Seconds(), "virtual-s/s")
 			}
-		})
-	}
-}
-
-// A change of timing can make one of these seeds pass without fixing its cause.
-func TestUntracedSeedsAreExpectedToViolateAPromise(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	for _, seed := range []uint64{900337, 900530, 900536} {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
-			if err != nil {
-				t.Fatal(err)
-			}
-			knownbug.ExpectFailure(t, 671, simulateScenario(t, s).Err())
 		})
 	}
 }

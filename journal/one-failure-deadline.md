@@ -1,0 +1,64 @@
+# One failure deadline
+
+## Problem
+
+At `ea1317e`, eight durations defined "silent long enough": 1.1, 1.7, 2.0, 2.1, 2.4 (twice), 2.8 and 2.9 s. The prober, the selector and the guard each decided whether a silence overrode the dwell time,
+and the prober and the selector each estimated the onset in their own way. Slow paths had a second detector with its own message. A review by a model traced 11 open bugs to timers that competed.
+
+Two readings of the promises had made that necessary: 3 s even on a path with seconds of packets in flight, and no `path_failed` move from a path that delivers. Now a failed path's round trip of over 1.1 s is added to the limit,
+and outside its dwell time a flow may move on suspicion.
+
+## Design
+
+[The deadline](../docs/design/measurement.md#the-deadline) has the rules. `down` is a quick suspicion; `failed` needs the deadline and 20 requests that timed out; every wait is a reserve before the deadline.
+A standby can start its copies on `down` or earlier, and silence in the data stream can start a test, without a change to the deadline, which depends only on the last delivery.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How a slow path gets its 20 timeouts | A list of the requests since the last echo, whoever sent them, and a request every 100 ms for dwelling flows | A deadline of two round trips and 0.6 s, which exceeds the limit from a round trip of 2.4 s. Counting the silence alone, which is 5 probes: by calculation, 25% loss would fail about one such path in ten in each dwell time |
+| A failure that changes its direction | The onset stands until a later round trip, unless the round trip grew | No such rule: a prototype failed `TestFailureThatChangesDirectionIsLeftInTime` |
+| A pair within its dwell time | Keeps a silent first path until the verdict, with its offer stored | Dropping it at 1.7 s, after which it could add no path for 30 s. An earlier verdict for pairs, which was their part of [bug 243](bug-243-deep-buffer.md) |
+| A relay's pause | The relay drops what it held ([bug 573](bug-573-failure-at-end-of-relay-pause.md)) | Any rule at the owner, which cannot tell it from a queue |
+
+The pair's choice has a price: within its dwell time, a flow replaces a path 2.8 s after its failure instead of 1.2 s. Outside it, the time is still 1.2 s.
+
+## The wait for a queue
+
+The first version kept the old wait of flows that are not critical, 2.1 s after the onset. It was much worse. The selector used to count from the last probe, which was up to 2 s early and differed by path.
+That error had shortened the wait, and had spread the moves of a herd. With the prober's exact onset, all flows behind a trunk left in the same instant.
+
+Simulated, `main-job --scale 0.03 --hub-load 3000`, seeds 2 and 4; families with 40 gateways and two tuning seeds, as ratios to `ea1317e`. Two seeds show only large differences, and `herd` is the noisiest.
+
+| Variant | Main job: avoidable %, all | Critical | `hard-failure` | `herd` |
+|---|--:|--:|--:|--:|
+| `ea1317e` | 1.89, 1.90 | 0.072, 0.192 | 1 | 1 |
+| One deadline, wait of 2.1 s | 3.26, not run | 0.262, not run | 1.24 | 2.85 |
+| Wait of 1.2 s, turns counted from the onset | 2.00, 1.95 | 0.232, 0.205 | 0.94 | 1.22 |
+| **Wait of 0.7 s, turns counted from its end** | 1.16, 1.40 | 0.059, 0.058 | 0.73 | 1.61 |
+
+So the deadline alone gains nothing; the second row is what it does by itself, and the third about restores the old mean wait. Over all 18 families, the second row had 1.08 times the avoidable time, 0.96 times the critical, and the same 14 false failovers.
+The landed version also keeps the long wait before a transfer moves to a metered uplink.
+
+At 3,000 gateways (simulated, `main-job`, seed 101, one run, before that last rule):
+
+| | Avoidable %, all / critical | First trunk: recovery p50 / p99 ms | Busiest trunk | Its overload, ms | Violations |
+|---|--:|--:|--:|--:|--:|
+| `ea1317e` | 0.710 / 0.062 | 1,394 / 2,104 | 1,402 / 2,117 | 700 | 0 |
+| One deadline | 0.626 / 0.058 | 807 / 2,159 | 1,309 / 2,225 | 0 | 0 |
+
+## Tests that changed
+
+| Test | Change | Why |
+|---|---|---|
+| The checker's `TestFailover`, "round trip of 2 s" | Delays only the alternatives. New cases delay the failed path, or both | The fault also delayed the failed path, which now lengthens the limit |
+| The audit's `failure_verdict` and its mutant | A count, `false_failure_count`, with the same tests of what explains a move | A move on suspicion is no violation. `owner_dwell` judges those within the dwell time |
+| Five tests in `slow_path_test.go` | The same faults, with 3 s plus the round trip | The new limit |
+| The expected failures of bug 16 with 2, 2.9 and 3.5 s of delay, with a busy hub and with held packets | Assert the promise; the first three are cases of the tests above | They pass |
+| The expected failures of bugs 572 and 573, and of bug 243 for a pair | Assert the promise | They pass |
+| `TestTrunkThatShrinksCausesNoFailover` | The same queues move no dwelling flow, and none to a metered uplink | Other flows may move on suspicion |
+| `TestQueueBeyondTheWaitIsExpectedToCauseFailover` | `TestQueueMovesAFlowAtMostOnceInADwellTime` | Likewise |
+| `TestQueueAtServiceSiteIsExpectedToCauseFailover`, `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` | Deleted | The first expected a permitted move. The second repeated the expected failure of bug 243 |
+| `TestFailureStaysConfirmedWhileFlowsWait` | Begins after 3 s instead of 2 | The verdict comes at the deadline |
+| `TestRelayDiscardsPacketsThatWaitedThroughALongPause` | Its packet that must arrive waits 250 ms instead of 1 s | Bug 573 |
+| The detector's tests of the 1.1 s silence and of `minFailureAge` | `TestFailureDeadline`, and a verdict exactly at the deadline | The deadline holds that silence now. `TestOnlyFailureOverridesDwellTime` is unchanged |
+| `TestUntracedSeedsAreExpectedToViolateAPromise` | A test for each cause ([bug 671](bug-671-untraced-seeds.md)) | Three of its seeds passed by a change of timing alone |
