@@ -13,8 +13,10 @@ import (
 const (
 	// wheelSize is the number of seconds that the timer wheel covers. A later timeout takes several visits.
 	wheelSize = 256
-	// evictionSampleCount is the number of chains that one search for an evictable connection reads.
-	evictionSampleCount = 16
+	// A search for a victim compares evictionCandidateCount connections, or those of maxEvictionChainCount chains.
+	// A fixed number of chains would not do: evictions at a steady rate empty some ranges of the index.
+	evictionCandidateCount = 8
+	maxEvictionChainCount  = 256
 )
 
 // shard indexes and expires the connections whose keys hash to it.
@@ -168,12 +170,14 @@ func (s *shard) expireConnections(second uint32) {
 func (s *shard) evictConnection(minSiteCount int32) (isEvicted bool) {
 	var victim uint32
 	oldestSecond := uint32(neverSecond)
-	for range evictionSampleCount {
+	for chainCount, candidateCount := 0, 0; chainCount < maxEvictionChainCount && candidateCount < evictionCandidateCount; chainCount++ {
 		s.evictionCursor++
 		for slot := *s.getChain(s.evictionCursor); slot != 0; {
 			c, l := s.table.slots.getSlot(slot)
-			if c.lastSecond < oldestSecond && c.isEvictable() && s.table.quotas.getSiteCounter(c.originSite).Load() >= minSiteCount {
-				victim, oldestSecond = slot, c.lastSecond
+			if c.isEvictable() && s.table.quotas.getSiteCounter(c.originSite).Load() >= minSiteCount {
+				if candidateCount++; c.lastSecond < oldestSecond {
+					victim, oldestSecond = slot, c.lastSecond
+				}
 			}
 			slot = l.next
 		}
