@@ -17,12 +17,13 @@ const (
 const (
 	maxLegCount          = mesh.MaxUplinks * mesh.MaxUplinks
 	legQueryNeedsMetered = 0x80
+	legQueryAcceptsOlder = 0x40
 )
 
 // LegMessage is a MessageLegQuery, which has no legs, or a MessageLegReport. Its layout, with sizes in bytes:
 //
 //	type 1, site 4
-//	a query: forbidden transports and a flag 1, omitted if it is 0
+//	a query: forbidden transports and two flags 1, omitted if it is 0
 //	each leg of a report: relay uplink (high four bits) and remote uplink 1, latency 2, jitter 1, loss 1
 type LegMessage struct {
 	Type MessageType
@@ -32,6 +33,9 @@ type LegMessage struct {
 	ForbiddenTransports uint8
 	// NeedsMeteredLegs is set in a query if the unmetered legs have been of no use. An older relay ignores it.
 	NeedsMeteredLegs bool
+	// AcceptsOlderLegs is set in a query for flows that have a path, so the relay need not test the legs that it has measured.
+	// An older relay ignores it.
+	AcceptsOlderLegs bool
 }
 
 // Leg is a relay's measurement of one live tunnel to a site.
@@ -46,6 +50,9 @@ func (m LegMessage) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(m.Type)), uint32(m.Site))
 	if m.NeedsMeteredLegs {
 		m.ForbiddenTransports |= legQueryNeedsMetered
+	}
+	if m.AcceptsOlderLegs {
+		m.ForbiddenTransports |= legQueryAcceptsOlder
 	}
 	if m.ForbiddenTransports != 0 {
 		buffer = append(buffer, m.ForbiddenTransports)
@@ -64,7 +71,8 @@ func ParseLegMessage(message []byte) (LegMessage, error) {
 	result := LegMessage{Type: MessageType(reader.ReadUint8()), Site: mesh.SiteID(reader.ReadUint32())}
 	if result.Type == MessageLegQuery && reader.Len() == 1 {
 		flags := reader.ReadUint8()
-		result.ForbiddenTransports, result.NeedsMeteredLegs = flags&^legQueryNeedsMetered, flags&legQueryNeedsMetered != 0
+		result.ForbiddenTransports = flags &^ (legQueryNeedsMetered | legQueryAcceptsOlder)
+		result.NeedsMeteredLegs, result.AcceptsOlderLegs = flags&legQueryNeedsMetered != 0, flags&legQueryAcceptsOlder != 0
 	}
 	for reader.Len() > 0 {
 		if len(result.Legs) == maxLegCount {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Late packets cause tests, and tests cost CPU and bandwidth, which makes packets later. Without a limit, an overloaded host
@@ -21,6 +23,9 @@ const (
 	// latenessDecayDivisor makes the largest margin last for most of a window.
 	latenessDecayDivisor = 16
 )
+
+// FrequentLossPercent is the loss above which chance explains far more misses than failures do.
+const FrequentLossPercent = 1
 
 // budget is a token bucket. The zero value is full. Extra samples leave half of it to
 // tests, and the tests of idle paths, which a failover needs too, leave a quarter to those of paths with flows.
@@ -68,6 +73,12 @@ func (p *Shard) isOverloaded(now mesh.Time, monitor *Monitor) bool {
 	return monitor.getLatenessMargin(now) > 2*p.options.TickInterval
 }
 
+// IsLate reports whether site has lately sent or read its packets as late as an overloaded one does.
+func (p *Prober) IsLate(now mesh.Time, site mesh.SiteID) bool {
+	peer := p.FindPeer(site)
+	return peer != nil && (now < peer.backlogEndTime || peer.lateness.getMargin(now) > 2*p.TickInterval())
+}
+
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent.
 func (p *Shard) HasSpareBudget(now mesh.Time) bool {
 	return p.budget.hasSpareTokens() && p.TimeoutMargin(now) <= 2*p.options.TickInterval
@@ -85,9 +96,36 @@ func (p *Shard) isCongestedAndMetered(now mesh.Time, monitor *Monitor) bool {
 	return monitor.MeteredCount > 0 && p.options.IsCongested != nil && p.options.IsCongested(now, monitor.Path)
 }
 
-// mayStartTest reports whether a miss or an arrival may start a test of the path of monitor.
+// mayStartTest reports whether a miss or an arrival may start a test of the path of monitor. A miss on an idle, lossy path is
+// probably chance, and no flow starts on that path without a recent round trip anyway (P3).
 func (p *Shard) mayStartTest(now mesh.Time, monitor *Monitor) bool {
-	return monitor.CarriesFlows() || p.budget.hasIdleTestTokens() && !p.isOverloaded(now, monitor)
+	if monitor.CarriesFlows() {
+		return true
+	}
+	isChanceLikely := monitor.state == StateAlive && now.Sub(monitor.lastRoundTripTime) < 2*mesh.MaxRoundTripAge && monitor.hasFrequentLoss(now)
+	return p.budget.hasIdleTestTokens() && !p.isOverloaded(now, monitor) && !isChanceLikely
+}
+
+// isRetriedByReply reports whether probe is the peer's first request after an unacknowledged probe on an idle path. The reply
+// replaces that probe, so one lost packet starts no test at the other end too. If the reply is lost, another request follows.
+func (m *Monitor) isRetriedByReply(probe *wire.Probe) bool {
+	return probe.IsRequest && !m.CarriesFlows() && m.lastReplyTime < m.unacknowledgedTime
+}
+
+func (m *Monitor) hasFrequentLoss(now mesh.Time) bool {
+	return m.Estimate(now).Lower.LossPercent > FrequentLossPercent
+}
+
+// sendReportNotice is sendNotice for an estimate that has risen. A branch has few samples, so during a lasting fault
+// its estimates rise and fall by chance, and only their first rises are news. Those of a hub steer all of its peers.
+func (p *Shard) sendReportNotice(now mesh.Time, monitor *Monitor) {
+	const noticeInterval, burstCount = 2 * estimator.WindowDuration, 2
+	noticeTime := max(monitor.demand.noticeTime, now).Add(noticeInterval)
+	if p.config.MayHaveManyPeers(p.site.ID) {
+		p.sendNotice(now, monitor)
+	} else if noticeTime.Sub(now) <= burstCount*noticeInterval && p.sendNotice(now, monitor) {
+		monitor.demand.noticeTime = noticeTime
+	}
 }
 
 // mayContinueTest reports whether both budgets allow the next request. The local one never refuses the first to a flow that waits for a path,
@@ -98,6 +136,8 @@ func (p *Shard) mayContinueTest(now mesh.Time, monitor *Monitor) bool {
 		return false
 	case monitor.test.requestCount == 0 && monitor.test.isDemanded:
 		return true
+	case monitor.awaitsFirstReply(now):
+		return false
 	case monitor.isInUse():
 		// The tests of paths that deliver must not starve the verdict on one that does not.
 		return p.budget.hasTokens() || monitor.isOnlySilentPath() && monitor.FailureDeadline().Sub(now) < maxDownTimeout
@@ -105,10 +145,24 @@ func (p *Shard) mayContinueTest(now mesh.Time, monitor *Monitor) bool {
 	return p.budget.hasIdleTestTokens()
 }
 
+// awaitsFirstReply reports whether the test of a slow path has just repeated a request that has yet to time out.
+// One repetition at a time makes up for its loss. Every test would otherwise send all of its requests.
+// A path in use is paced only if it is lossy, which makes its tests frequent and long.
+func (m *Monitor) awaitsFirstReply(now mesh.Time) bool {
+	const maxLossyTimeout = 700 * time.Millisecond // Two timeouts leave time for a failover.
+	timeout := m.Timeout(now)
+	if m.isInUse() && (!m.isLossy || timeout > maxLossyTimeout) {
+		return false
+	}
+	return m.test.requestCount > 1 && now.Sub(m.test.startTime) < min(timeout, maxDownTimeout) && now.Sub(m.lastSendTime) < initialTimeout
+}
+
 func (m *Monitor) getTestClass(now mesh.Time) mesh.MessageClass {
 	switch {
-	// The tests of dead paths must not starve the one that works. But no relay avoids a backlog at the site itself.
-	case now.Sub(m.lastSendTime) >= probeIntervals[RateNormal] && (!m.Path.IsRelayed() || now >= m.Peer.backlogEndTime):
+	// The tests of dead paths must not starve the one that works. A site has at most 16 tunnels to a peer, but many more relayed
+	// paths, so those are free only for flows that have lost their path. And no relay avoids a backlog at the site itself.
+	case now.Sub(m.lastSendTime) >= probeIntervals[RateNormal] &&
+		(!m.Path.IsRelayed() || now >= m.Peer.backlogEndTime && m.shard.ServesFlows(m.Path)):
 		return mesh.ClassAgreed
 	case !m.isInUse():
 		return mesh.ClassSearch

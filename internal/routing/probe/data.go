@@ -212,7 +212,7 @@ func (p *Shard) recordDataLoss(now mesh.Time, monitor *Monitor, startTime mesh.T
 		monitor.recordInboundLoss(now, startTime, receivedCount+lostCount, lostCount)
 	}
 	// Only this end sees the loss, and the other may own the flows or the faulty uplink.
-	if lostCount > 0 && now.Sub(monitor.lastSendTime) >= probeIntervals[RateFast] {
+	if lostCount > 0 && now.Sub(monitor.lastSendTime) >= probeIntervals[RateFast] && !monitor.hasFrequentLoss(now) {
 		p.sendNotice(now, monitor)
 	}
 }

@@ -22,11 +22,13 @@ func (p *Shard) sendRequest(now mesh.Time, monitor *Monitor) {
 }
 
 // sendNotice sends a probe ahead of the schedule, if the budget allows, so that the peer gets its counts and reports at once.
-func (p *Shard) sendNotice(now mesh.Time, monitor *Monitor) {
-	if monitor.state == StateAlive && p.options.MissCount == 1 && !p.isOverDailyBudget(monitor) && p.mayProbeOptionally(now, monitor) {
+func (p *Shard) sendNotice(now mesh.Time, monitor *Monitor) (isSent bool) {
+	isSent = monitor.state == StateAlive && p.options.MissCount == 1 && !p.isOverDailyBudget(monitor) && p.mayProbeOptionally(now, monitor)
+	if isSent {
 		p.budget.spentCount++
 		p.sendProbe(now, monitor, mesh.Routine, mesh.ClassSample, false)
 	}
+	return isSent
 }
 
 func (p *Shard) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, class mesh.MessageClass, isRequest bool) {
@@ -113,7 +115,9 @@ func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 	if now.Sub(arrivalTime) >= maxBufferedStall {
 		return // The request has timed out, and a gateway must send no burst after a pause.
 	}
-	p.reviewAcknowledgement(now, arrivalTime, monitor, probe.IsSuspicious)
+	if !monitor.isRetriedByReply(probe) {
+		p.reviewAcknowledgement(now, arrivalTime, monitor, probe.IsSuspicious)
+	}
 	if p.isRecoveryExpected(now, monitor) {
 		p.sendRequest(now, monitor) // also the reply
 	} else if probe.IsRequest && monitor.claimReply(now, arrivalTime) {

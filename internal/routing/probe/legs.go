@@ -39,7 +39,7 @@ func (p *Shard) ReportLegs(now mesh.Time, site *config.Site, query wire.LegMessa
 				continue
 			}
 			monitor := p.MonitorPath(path)
-			if now.Sub(monitor.lastRoundTripTime) > time.Second/2 {
+			if monitor.isLegOutdated(now, query) {
 				p.Test(now, monitor)
 			}
 			metrics, isUsable := p.EstimateLeg(now, monitor)
@@ -62,6 +62,14 @@ func (p *Shard) ReportLegs(now mesh.Time, site *config.Site, query wire.LegMessa
 		}
 	}
 	return report, len(report.Legs) > 0 || !isWaiting
+}
+
+// isLegOutdated reports whether the tunnel needs a test for query. One test serves all the sites that ask.
+func (m *Monitor) isLegOutdated(now mesh.Time, query wire.LegMessage) bool {
+	if query.AcceptsOlderLegs {
+		return now.Sub(max(m.lastRoundTripTime, m.lastTestTime)) > estimator.WindowDuration/2
+	}
+	return now.Sub(m.lastRoundTripTime) > time.Second/2
 }
 
 // hasJustReturned reports whether an outage of the path, and of all others to its peer, ended within the time of a failover.

@@ -212,7 +212,7 @@ func (p *Shard) sendUnsentReports(now mesh.Time) {
 		}
 		ofSite, ofPath := monitor.samples.HasUnsentReport(now)
 		if ofPath && monitor.Peer.ownsFlows() || ofSite && (monitor.demand.isInUseByPeer || monitor == monitor.Peer.fastest) {
-			p.sendNotice(now, monitor)
+			p.sendReportNotice(now, monitor)
 		}
 	}
 }

@@ -44,9 +44,12 @@ type Candidate struct {
 	Cost       float64
 }
 
-func (c *Candidate) isBetterThan(other *Candidate) bool {
-	return cmp.Or(cmp.Compare(c.Tier, other.Tier), cmp.Compare(c.Preference, other.Preference), cmp.Compare(c.Cost, other.Cost)) < 0
+// Compare returns a negative number if c ranks before other, and 0 if they rank alike.
+func (c *Candidate) Compare(other *Candidate) int {
+	return cmp.Or(cmp.Compare(c.Tier, other.Tier), cmp.Compare(c.Preference, other.Preference), cmp.Compare(c.Cost, other.Cost))
 }
+
+func (c *Candidate) isBetterThan(other *Candidate) bool { return c.Compare(other) < 0 }
 
 // Evaluate returns the tier and the cost of path under flowPolicy.
 func (p *Planner) Evaluate(path *PathState, flowPolicy *policy.Policy) Candidate {

@@ -1,23 +1,13 @@
 package steering
 
 import (
-	"slices"
-	"time"
-
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-const (
-	// minBulkMoveCount is the group size from which flows that all leave at once share one decision, which is much cheaper.
-	minBulkMoveCount = 8
-	// boostDuration is how long one plan's request for more samples lasts.
-	boostDuration = 300 * time.Millisecond
-)
+// minBulkMoveCount is the group size from which flows that all leave at once share one decision, which is much cheaper.
+const minBulkMoveCount = 8
 
 // stepGroups executes the selector's next step for each group on the path of u that isSelected accepts.
 func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isSelected func(*flow.Group) bool) {
@@ -39,7 +29,7 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isS
 			s.recordSilentSite(u.path.Site, max(u.timers.ReachableTime, described.Site.LastRoundTripTime))
 		}
 		s.moveFlows(now, plan, group, &described)
-		s.requestGroupSamples(now, plan, u, group)
+		s.requestGroupMeasurements(now, plan, u, group, &described.Paths[0])
 	}
 }
 
@@ -88,71 +78,4 @@ func (s *Steering) moveEachFlow(now mesh.Time, plan *selector.Plan, group *flow.
 			s.table.Move(now, owned, decision)
 		}
 	}
-}
-
-// requestGroupSamples is requestSamples for the plan of a group on the path of u.
-func (s *Steering) requestGroupSamples(now mesh.Time, plan *selector.Plan, u *pathInUse, group *flow.Group) {
-	if plan.RetryTime > now {
-		u.retryTime = min(u.retryTime, plan.RetryTime)
-	}
-	if plan.RetestsCurrent && u.monitor != nil {
-		s.prober.Retest(now, u.monitor)
-	}
-	if plan.RetestsSite {
-		s.prober.RetestPeer(now, s.prober.FindPeer(u.path.Site))
-	}
-	if plan.Confirmation != nil {
-		if monitor := s.prober.MonitorPath(plan.Confirmation.Path); monitor != nil {
-			s.prober.ConfirmFailure(now, monitor)
-		}
-	}
-	if plan.Search >= selector.SearchBlocked {
-		s.restartSearch(u.path.Site, group.Policy, u.timers.SearchTime)
-		if u.timers.SearchTime == now && s.hasSlowHomeRelay(now, u.path.Site) {
-			plan.Search = selector.SearchUnreported
-		}
-	}
-	destination := mesh.Destination{Site: u.path.Site}
-	if plan.SearchesOtherSites {
-		destination = group.Destination
-	}
-	sites := s.listSites(destination)
-	if !slices.Contains(sites, u.path.Site) { // An edit has removed it from the service, but it may be the only site that answers.
-		sites = append(slices.Clip(sites), u.path.Site)
-	}
-	s.requestSamples(now, plan, sites, group.Policy)
-}
-
-// requestSamples starts the tests, the boosts and the search for paths to sites that plan asks for.
-func (s *Steering) requestSamples(now mesh.Time, plan *selector.Plan, sites []mesh.SiteID, flowPolicy *policy.Policy) {
-	for _, path := range plan.Tests {
-		s.RequestRoundTrip(now, path.Path)
-	}
-	for _, path := range plan.Boosts {
-		monitor := s.prober.MonitorPath(path.Path)
-		if (flowPolicy.IsCritical() || path.MeteredCount == 0) && path.Comparison == estimator.ComparisonUnknown && plan.BoostDuration == 0 {
-			s.prober.BoostRate(now, monitor, probe.RateBurst, 0)
-		} else {
-			s.prober.BoostRate(now, monitor, probe.RateIntense, plan.BoostDuration)
-		}
-	}
-	if plan.Search != selector.SearchNone {
-		for _, site := range sites {
-			s.searchPaths(now, site, flowPolicy, plan.Search)
-			if plan.Search == selector.SearchUnreported {
-				s.testUnreportedLegs(now, site, flowPolicy)
-			}
-		}
-	}
-	if plan.RetryTime > now {
-		s.deadline = min(s.deadline, plan.RetryTime)
-	}
-}
-
-func (s *Steering) boostPath(now mesh.Time, monitor *probe.Monitor, isCritical bool) {
-	rate := probe.RateFast
-	if isCritical {
-		rate = probe.RateIntense
-	}
-	s.prober.BoostRate(now, monitor, rate, boostDuration)
 }

@@ -37,6 +37,9 @@ type pathInUse struct {
 	timers             selector.Timers // its BreachTime is that of strictest
 	isFailing          bool            // listed in Steering.failing
 
+	// needsUnreportedLegs keeps selector.SearchUnreported until the search of the present outage runs.
+	needsUnreportedLegs bool
+
 	// Between two ticks, a failing path is stepped only at retryTime, or if its peer's count differs from changeCount.
 	retryTime   mesh.Time
 	changeCount uint32
@@ -68,6 +71,9 @@ func (s *Steering) acquirePathInUse(now mesh.Time, path mesh.Path) *pathInUse {
 }
 
 func (u *pathInUse) isEmpty() bool { return len(u.groups)+u.secondPathGroupCount == 0 }
+
+// carriesCopies reports whether the path is the second of any flow. u may be nil.
+func (u *pathInUse) carriesCopies() bool { return u != nil && u.secondPathGroupCount > 0 }
 
 // RemoveGroup implements flow.Selector.
 func (s *Steering) RemoveGroup(now mesh.Time, group *flow.Group) {

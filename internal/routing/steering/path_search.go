@@ -1,14 +1,12 @@
 package steering
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -27,8 +25,10 @@ const (
 	// siteOutageDuration is how long relays without legs are taken to show that the site is down. By then the
 	// flows of a service have left it, so a dead data center does not make every branch contact every relay.
 	siteOutageDuration = 5 * time.Second
-	// maxLegQueryRoundTrip is the longest round trip to a relay with which a failover waits for its report.
-	maxLegQueryRoundTrip = 400 * time.Millisecond
+	// meteredLegRound is the first round that asks for metered legs, counted from 0.
+	meteredLegRound = 3
+	// maxReportAge is how long the report of a relay serves the flows that have a path.
+	maxReportAge = 2 * time.Second
 	// maxExhaustivePairCount bounds the sites times the relays of a mesh in which every site may ask every relay at once.
 	maxExhaustivePairCount = 2000
 )
@@ -43,6 +43,7 @@ type searchKey struct {
 // pathSearch finds the metered and relayed paths to one site.
 type pathSearch struct {
 	flowPolicy    *policy.Policy // of the highest priority that needed it
+	slas          []policy.SLA   // of the policies that needed it, without those that are stricter than another
 	startTime     mesh.Time
 	lastNeedTime  mesh.Time
 	lastRoundTime mesh.Time
@@ -53,9 +54,42 @@ type pathSearch struct {
 	roundCount    int
 	sampleIndex   int // where in the list of all relays the next sample starts
 
-	// The regions of the relays that have no leg to the site. With two, and none that has one, the site is probably unreachable.
+	// The regions of the relays that have no useful leg to the site. With two, and none that has one, the fault is probably at the site.
 	failedRegions []config.RegionID
-	legTime       mesh.Time // when a relay last reported one, or 0
+	hasUsefulLeg  bool
+	legTime       mesh.Time                 // when a relay last reported any leg, or 0
+	tested        []prediction              // the relayed paths that it has tested
+	reportTimes   map[mesh.SiteID]mesh.Time // when each relay last reported a leg
+}
+
+// hasRecentReport reports whether another query to relay would only repeat an answer.
+func (s *pathSearch) hasRecentReport(now mesh.Time, relay mesh.SiteID) bool {
+	reportTime, exists := s.reportTimes[relay]
+	return exists && now.Sub(reportTime) < maxReportAge && !s.acceptsAnyPath(now) && s.roundCount != meteredLegRound
+}
+
+// addSLA notes that flows with sla need the search.
+func (s *pathSearch) addSLA(sla policy.SLA) {
+	isWithin := func(strict, loose policy.SLA) bool {
+		return strict.Latency <= loose.Latency && strict.Jitter <= loose.Jitter && strict.LossPercent <= loose.LossPercent
+	}
+	if !slices.ContainsFunc(s.slas, func(other policy.SLA) bool { return isWithin(sla, other) }) {
+		s.slas = append(slices.DeleteFunc(s.slas, func(other policy.SLA) bool { return isWithin(other, sla) }), sla)
+	}
+}
+
+// acceptsAnyPath reports whether a path beyond the SLA is of use.
+func (s *pathSearch) acceptsAnyPath(now mesh.Time) bool {
+	return s.isBlocked || now.Sub(s.drainTime) < searchIdleTimeout
+}
+
+// isUseful reports whether a path with metrics could serve a flow that needs the search. If a leg is not, no path over it is.
+func (s *pathSearch) isUseful(now mesh.Time, metrics *policy.Metrics) bool {
+	return s.acceptsAnyPath(now) || s.meetsAnySLA(metrics)
+}
+
+func (s *pathSearch) meetsAnySLA(metrics *policy.Metrics) bool {
+	return slices.ContainsFunc(s.slas, func(sla policy.SLA) bool { return sla.IsMetBy(metrics) })
 }
 
 func newSearchKey(site mesh.SiteID, flowPolicy *policy.Policy) searchKey {
@@ -69,10 +103,13 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	if !isBlocked && s.prober.FindPeer(site).DependsOnCongestedCellular(now) {
 		return // Every path crosses that queue, and the search would add to it.
 	}
-	wasBlocked := current != nil && now.Sub(current.blockedTime) <= 4*s.prober.TickInterval()
+	wasBlocked := current != nil && s.isStillBlocked(now, current)
 	// A flow that is newly blocked must not wait for the rare rounds of an earlier search.
 	if current == nil || isBlocked && !wasBlocked {
-		current = &pathSearch{flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
+		current = &pathSearch{
+			flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval),
+			reportTimes: make(map[mesh.SiteID]mesh.Time),
+		}
 		s.searches[key] = current
 	}
 	current.lastNeedTime, current.isBlocked = now, isBlocked || wasBlocked
@@ -86,6 +123,7 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	if flowPolicy.Priority <= current.flowPolicy.Priority {
 		current.flowPolicy = flowPolicy
 	}
+	current.addSLA(flowPolicy.SLA)
 	interval := min(s.prober.TickInterval()+2*s.prober.TimeoutMargin(now)+current.lastRoundTime.Sub(current.startTime), maxRoundInterval)
 	if isBlocked {
 		interval = min(interval, maxBlockedRoundInterval)
@@ -99,6 +137,14 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 		s.runRound(now, site, current)
 		current.roundCount, current.needsDetour = current.roundCount+1, false
 	}
+	if need == selector.SearchUnreported {
+		s.testUnreportedLegs(now, site, current)
+	}
+}
+
+// isStillBlocked reports whether a flow without a path has just needed current. It does so in every tick.
+func (s *Steering) isStillBlocked(now mesh.Time, current *pathSearch) bool {
+	return now.Sub(current.blockedTime) <= 4*s.prober.TickInterval()
 }
 
 // restartSearch discards a search that began before changeTime, when the paths to site changed.
@@ -118,7 +164,11 @@ func (s *Steering) expireSearches(now mesh.Time) {
 }
 
 func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch) {
-	s.testTunnels(now, site, current.flowPolicy, true, current.getMinRoundTripTime())
+	for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
+		if describeUnmeasured(path, attributes).IsPermittedBy(current.flowPolicy) && !s.crossesLossyUplink(now, path, current) {
+			s.testUnlessReady(now, path, current.getMinRoundTripTime())
+		}
+	}
 	if !current.flowPolicy.AllowRelay {
 		return
 	}
@@ -128,10 +178,14 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch
 	}
 	forbidden := policy.AllTransports &^ current.flowPolicy.Transports
 	query := wire.LegMessage{
-		Type: wire.MessageLegQuery, Site: site, ForbiddenTransports: uint8(forbidden), NeedsMeteredLegs: current.roundCount > 2,
+		Type: wire.MessageLegQuery, Site: site, ForbiddenTransports: uint8(forbidden), NeedsMeteredLegs: current.roundCount >= meteredLegRound,
+		AcceptsOlderLegs: !current.isBlocked,
 	}.Append(nil)
 	for _, relay := range s.listRelays(now, site, current) {
 		s.prober.ActivatePeer(now, relay, now.Add(searchIdleTimeout))
+		if current.hasRecentReport(now, relay) {
+			continue
+		}
 		path, _, isReachable := s.prober.SelectControlPath(now, relay, 0)
 		if isReachable {
 			s.sender.Send(now, path, urgency, query)
@@ -147,6 +201,12 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch
 			s.testTunnels(now, relay, current.flowPolicy, isForbiddenOnly || needsMeteredLeg, current.getMinRoundTripTime())
 		}
 	}
+}
+
+// crossesLossyUplink reports whether the loss that other paths have shown of an uplink of tunnel makes it useless to current.
+func (s *Steering) crossesLossyUplink(now mesh.Time, tunnel mesh.Path, current *pathSearch) bool {
+	estimate := s.prober.MonitorPath(tunnel).Estimate(now)
+	return estimate.LossScope.IsUplink() && !current.isUseful(now, &policy.Metrics{LossPercent: estimate.Lower.LossPercent})
 }
 
 // isMeteredLegUrgent reports whether a search for site must not wait for the unmetered tunnels to relay, because none can answer.
@@ -197,10 +257,10 @@ func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *pathSear
 			relays = append(relays, relay)
 		}
 	}
-	isSiteUnreachable := current.legTime == 0 && len(current.failedRegions) >= 2 && (!current.isBlocked || age < siteOutageDuration)
+	isSiteAtFault := !current.hasUsefulLeg && len(current.failedRegions) >= 2 && (!current.isBlocked || age < siteOutageDuration)
 	if current.isBlocked && age > urgentSearchDuration/2 && s.mayAskEveryRelay() {
 		relays = append(relays, all...)
-	} else if age > 2*s.prober.TickInterval() && !isSiteUnreachable {
+	} else if age > 2*s.prober.TickInterval() && !isSiteAtFault {
 		sampleCount := 1
 		if age < urgentSearchDuration && current.isBlocked || current.needsDetour {
 			sampleCount = maxRelaySampleCount
@@ -212,134 +272,39 @@ func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *pathSear
 		}
 	}
 	slices.Sort(relays)
-	return slices.DeleteFunc(slices.Compact(relays), func(relay mesh.SiteID) bool { return relay == site || relay == localSite })
+	relays = slices.DeleteFunc(slices.Compact(relays), func(relay mesh.SiteID) bool { return relay == site || relay == localSite })
+	if current.acceptsAnyPath(now) {
+		return relays
+	}
+	return slices.DeleteFunc(s.dropUselessRelays(now, relays, current), func(relay mesh.SiteID) bool { return s.prober.IsLate(now, relay) })
 }
 
-// HandleLegReport tests, end to end, the most promising path through relay for each search for the reported site.
-// The report selects what to measure, and moves no flow.
-func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
-	for transports := range policy.AllTransports + 1 {
-		current := s.searches[searchKey{report.Site, transports, true}]
-		if current == nil {
-			continue
-		}
-		if len(report.Legs) > 0 {
-			current.legTime = now
-		}
-		if region := s.config.Site(relay).RegionID; len(report.Legs) == 0 && !slices.Contains(current.failedRegions, region) {
-			current.failedRegions = append(current.failedRegions, region)
-		}
-		// The first path to answer gets a blocked flow, so a degraded one is tested only after the good ones had their time.
-		acceptsDegradedPath := (current.isBlocked || now.Sub(current.drainTime) < searchIdleTimeout) &&
-			now.Sub(current.startTime) > urgentSearchDuration/2
-		predictions := s.composeRelayedPaths(now, relay, report, current.flowPolicy, false)
-		// What blocks a flow may have taken other local uplinks too, which their idle tunnels do not show yet.
-		if !current.isBlocked && len(predictions) > 0 {
-			predictions = predictions[:1]
-		}
-		hasTunnel := current.isBlocked && s.hasFoundTunnel(now, report.Site, current)
-		for _, predicted := range predictions {
-			// Sites fall back to cellular together, and tests of paths that are no better than its tunnels would overload its trunk.
-			attributes, _ := s.prober.DescribePath(predicted.path)
-			if hasTunnel && attributes.MeteredCount > 0 && (predicted.isDegraded || !current.flowPolicy.IsCritical()) {
+// dropUselessRelays removes the relays to which every measured tunnel already breaks the SLAs. Those tunnels are probed anyway, so
+// a local fault costs no query for any site. If it shows on the tunnels to two relays, and none is useful, the others are dropped too.
+func (s *Steering) dropUselessRelays(now mesh.Time, relays []mesh.SiteID, current *pathSearch) []mesh.SiteID {
+	const minUselessCount = 2
+	uselessCount, hasUsefulRelay := 0, false
+	relays = slices.DeleteFunc(relays, func(relay mesh.SiteID) bool {
+		isMeasured := false
+		for _, monitor := range s.prober.FindPeer(relay).Monitors() {
+			estimate := monitor.Estimate(now)
+			isPermitted := describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(current.flowPolicy)
+			if monitor.Path.IsRelayed() || estimate.SampleCount == 0 || !isPermitted {
 				continue
 			}
-			if (acceptsDegradedPath || !predicted.isDegraded) && (current.isBlocked || !predicted.isDrained) {
-				s.testUnlessReady(now, predicted.path, 0)
+			if current.isUseful(now, &estimate.Mean) {
+				hasUsefulRelay = true
+				return false
 			}
+			isMeasured = true
 		}
-	}
-}
-
-// hasFoundTunnel reports whether a permitted, undrained tunnel to site is up, and has answered since current began.
-func (s *Steering) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *pathSearch) bool {
-	return slices.ContainsFunc(s.prober.FindPeer(site).Monitors(), func(monitor *probe.Monitor) bool {
-		if monitor.Path.IsRelayed() || s.prober.IsDrained(monitor.Path) ||
-			monitor.LastRoundTripTime() < max(current.startTime, now.Add(-2*maxBlockedRoundInterval)) {
-			return false
+		if isMeasured {
+			uselessCount++
 		}
-		return monitor.State() == probe.StateAlive && describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(current.flowPolicy)
+		return isMeasured
 	})
-}
-
-// hasSlowHomeRelay reports whether the leg report of a home relay of either end would leave too little of a failover's time for a test.
-func (s *Steering) hasSlowHomeRelay(now mesh.Time, site mesh.SiteID) bool {
-	return slices.ContainsFunc(slices.Concat(s.config.HomeRelays(s.prober.Site().ID), s.config.HomeRelays(site)), func(relay mesh.SiteID) bool {
-		_, roundTrip, isReachable := s.prober.SelectControlPath(now, relay, 0)
-		return relay != site && isReachable && roundTrip > maxLegQueryRoundTrip
-	})
-}
-
-// testUnreportedLegs tests a path through each home relay to each uplink of site.
-func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy) {
-	for _, relay := range s.listRelays(now, site, s.searches[newSearchKey(site, flowPolicy)]) {
-		for remote := range mesh.UplinkIndex(mesh.MaxUplinks) {
-			report := wire.LegMessage{Site: site}
-			for relayOut := range mesh.UplinkIndex(mesh.MaxUplinks) {
-				report.Legs = append(report.Legs, wire.Leg{RelayOut: relayOut, Remote: remote})
-			}
-			for _, predicted := range s.composeRelayedPaths(now, relay, report, flowPolicy, true) {
-				s.testUnlessReady(now, predicted.path, 0)
-			}
-		}
+	if !hasUsefulRelay && uselessCount >= minUselessCount {
+		return nil
 	}
-}
-
-// prediction is what the two legs of a relayed path suggest about it.
-type prediction struct {
-	path       mesh.Path
-	cost       float64
-	isDegraded bool
-	isDrained  bool
-}
-
-func comparePredictions(a, b prediction) int {
-	return cmp.Or(cmp.Compare(a.getTier(), b.getTier()), cmp.Compare(a.cost, b.cost))
-}
-
-func (p prediction) getTier() selector.Tier {
-	switch {
-	case p.isDrained:
-		return selector.TierDrained
-	case p.isDegraded:
-		return selector.TierBad
-	}
-	return selector.TierGood
-}
-
-// composeRelayedPaths returns, for each local uplink, the best combination of a live tunnel to relay and a reported leg, best first.
-// With includesSuspect, it does not wait for the test of a slow tunnel or of its uplink.
-func (s *Steering) composeRelayedPaths(
-	now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy, includesSuspect bool,
-) []prediction {
-	var predictions []prediction
-	for _, monitor := range s.prober.FindPeer(relay).Monitors() {
-		first, isUsable := s.prober.EstimateLeg(now, monitor)
-		isUsable = isUsable || includesSuspect && monitor.State() == probe.StateAlive && monitor.Timeout(now) > maxLegQueryRoundTrip
-		if !isUsable || monitor.Path.IsRelayed() {
-			continue
-		}
-		for _, leg := range report.Legs {
-			path := mesh.JoinLegs(monitor.Path, mesh.Path{Site: report.Site, Local: leg.RelayOut, Remote: leg.Remote})
-			attributes, exists := s.prober.DescribePath(path)
-			if !exists || !describeUnmeasured(path, attributes).IsPermittedBy(flowPolicy) {
-				continue
-			}
-			metrics := first
-			metrics.LatencyMs += float64(leg.LatencyMs)
-			metrics.JitterMs = max(metrics.JitterMs, float64(leg.JitterMs))
-			metrics.LossPercent += float64(leg.LossPercent)
-			metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
-			isRelayMetered := monitor.Peer.Site.Uplinks[leg.RelayOut].Metered // Another relay's line is likely to work.
-			isDegraded := isRelayMetered || !flowPolicy.SLA.IsMetBy(&metrics) || metrics.LossPercent >= probe.OutageLossPercent
-			predictions = append(predictions, prediction{path, flowPolicy.Cost(&metrics), isDegraded, s.prober.IsDrained(path)})
-		}
-	}
-	slices.SortStableFunc(predictions, comparePredictions)
-	var covered mesh.UplinkSet
-	return slices.DeleteFunc(predictions, func(predicted prediction) bool {
-		isCovered := covered.Contains(predicted.path.Local)
-		covered = covered.With(predicted.path.Local, true)
-		return isCovered
-	})
+	return relays
 }

@@ -44,7 +44,11 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	}
 	request.Paths = s.describePaths(now, sites)
 	plan := s.planner.Place(now, request)
-	s.requestSamples(now, plan, sites, flowPolicy)
+	measurements := measurementRequest{plan: plan, flowPolicy: flowPolicy, sites: sites}
+	if len(plan.Targets) > 0 {
+		measurements.current = plan.Targets[0].PathState
+	}
+	s.requestMeasurements(now, &measurements)
 	switch plan.Reason {
 	case mesh.ReasonPending:
 		// On a slow path, the handshake takes most of placementTimeout, and P3's round trip follows it.
@@ -75,7 +79,7 @@ func (s *Steering) AddSecondPath(now mesh.Time, decision mesh.Decision, flowPoli
 	pair := selector.Pair{Policy: flowPolicy, First: &first, Paths: s.describePaths(now, []mesh.SiteID{decision.Path.Site})}
 	pair.MeasuredTime = s.prober.FindPeer(decision.Path.Site).MeasuredTime()
 	decision, plan := s.planner.AddSecondPath(now, &pair, decision)
-	s.requestSamples(now, plan, nil, flowPolicy)
+	s.requestMeasurements(now, &measurementRequest{plan: plan, flowPolicy: flowPolicy})
 	return decision
 }
 

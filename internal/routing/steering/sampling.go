@@ -2,6 +2,7 @@ package steering
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -11,16 +12,41 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
+// boostDuration is how long one request for more samples of a marginal path lasts.
+const boostDuration = 300 * time.Millisecond
+
+func (s *Steering) boostPath(now mesh.Time, monitor *probe.Monitor, isCritical bool) {
+	rate := probe.RateFast
+	if isCritical {
+		rate = probe.RateIntense
+	}
+	s.prober.BoostRate(now, monitor, rate, boostDuration)
+}
+
+// isLossKnown reports whether more samples would hardly change the estimated loss of path. The paths behind one fault
+// inherit its estimate, so together they take only the samples that this needs.
+func isLossKnown(path *selector.PathState) bool {
+	knownShare := 0.5
+	if path.Estimate.LossScope != estimator.ScopeUnknown { // The mean is the highest of several, and the other paths add samples.
+		knownShare = 0.3
+	}
+	return path.Estimate.Lower.LossPercent > knownShare*path.Estimate.Mean.LossPercent
+}
+
 // sampleMarginalPath probes the path of u faster if more samples could show it in breach.
 func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selector.PathState) {
 	bounds := path.Estimate.Upper
-	if u.monitor.IsStreaming(now) || selector.IsNoisy(path, u.strictest.LossPercent) && !selector.MayExceedLoss(path, u.strictest.LossPercent) {
+	if u.monitor.IsStreaming(now) || isLossKnown(path) ||
+		selector.IsNoisy(path, u.strictest.LossPercent) && !selector.MayExceedLoss(path, u.strictest.LossPercent) {
 		bounds.LossPercent = 0 // Only a burst adds much to a stream's samples.
 	}
+	mayExceedLoss := selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback() && !isLossKnown(path)
+	needsBurst := mayExceedLoss || u.hasUncertainHeavyLoss(now, path)
 	switch {
-	case selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback(), u.hasUncertainHeavyLoss(now, path):
+	case !needsBurst && u.strictest.IsMetBy(&bounds), !s.requestAttempt(now, u.path.Site, purposeMarginalPath, path):
+	case needsBurst:
 		s.prober.BoostRate(now, u.monitor, probe.RateBurst, 0)
-	case !u.strictest.IsMetBy(&bounds):
+	default:
 		s.boostPath(now, u.monitor, u.hasCritical)
 	}
 }
@@ -48,7 +74,8 @@ func (s *Steering) watchPath(now mesh.Time, u *pathInUse, path *selector.PathSta
 		u.watchEndTime, u.lossyTime = now.Add(estimator.WindowDuration), now
 	}
 	isWatched := !selector.IsNoisy(path, u.watchedSLA.LossPercent) || u.lossyTime != 0 && now.Sub(u.lossyTime) < estimator.WindowDuration
-	if isWatched && path.Estimate.Upper.LossPercent > u.watchedSLA.LossPercent/2 && !u.monitor.IsStreaming(now) {
+	isUncertain := path.Estimate.Upper.LossPercent > u.watchedSLA.LossPercent/2
+	if isWatched && isUncertain && !u.monitor.IsStreaming(now) && !isLossKnown(path) {
 		s.boostPath(now, u.monitor, false)
 	}
 }

@@ -2,7 +2,8 @@
 //
 // It describes paths and flows to the selector as values (state.go, group.go), and executes the plans that come back (execute.go): for
 // new flows (place.go), and for the flows on each path in use (path_in_use.go). It also finds the metered and relayed paths that
-// nothing measures until a plan asks for them (path_search.go). It holds every timer, and makes no choice between paths.
+// nothing measures until a plan asks for them (path_search.go, relayed_path.go), and pauses the measurements that find
+// nothing better (measure.go, backoff.go). It holds every timer, and makes no choice between paths.
 //
 // The package does no I/O and is not safe for concurrent use.
 package steering
@@ -57,6 +58,7 @@ type Steering struct {
 	failing     []*pathInUse // those whose path is not up, which cannot wait for a tick
 	services    map[serviceKey]serviceChoice
 	searches    map[searchKey]*pathSearch
+	backoff     searchBackoff
 
 	alternativeWaits map[searchKey]alternativeWait
 	replacedPaths    map[mesh.Path]mesh.Time   // until when each counts as removed; see markReplacedPaths
@@ -84,6 +86,7 @@ func New(now mesh.Time, options Options) *Steering {
 		inUseByPath:      make(map[mesh.Path]*pathInUse),
 		services:         make(map[serviceKey]serviceChoice),
 		searches:         make(map[searchKey]*pathSearch),
+		backoff:          newSearchBackoff(),
 		alternativeWaits: make(map[searchKey]alternativeWait),
 		replacedPaths:    make(map[mesh.Path]mesh.Time),
 		silentSites:      make(map[mesh.SiteID]mesh.Time),
@@ -132,6 +135,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.prefetchPathsInUse()
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
+	s.backoff.expire(now)
 	s.expireAlternativeWaits(now)
 	s.expireReplacedPaths(now)
 	s.expireSilentSites()

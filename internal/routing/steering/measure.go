@@ -1,0 +1,208 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// This file starts the measurements that plans ask for. Those that a promise or an operator's command needs always run.
+// The others run only during an attempt (backoff.go).
+
+// The search of a failover is optional for the timeout of the silent path, within these bounds. They cover the stall of a host,
+// and leave a search, a test and a move the rest of mesh.MaxFailoverTime.
+const (
+	minEarlyFailoverDuration = 500 * time.Millisecond
+	maxEarlyFailoverDuration = 800 * time.Millisecond
+)
+
+// measurementRequest is a plan with the flows for which it asks for measurements.
+type measurementRequest struct {
+	plan       *selector.Plan
+	flowPolicy *policy.Policy
+	// sites are those to which plan.Search applies.
+	sites []mesh.SiteID
+	// current is the path that the flows have or get. It is nil for a new flow without one.
+	current *selector.PathState
+	// outageTime is since when current has not been up, or 0.
+	outageTime mesh.Time
+}
+
+// isEarlyFailover reports whether the current path may yet turn out to have lost a packet, or its site to have stalled.
+func (r *measurementRequest) isEarlyFailover(now mesh.Time) bool {
+	if r.outageTime == 0 || r.current.Liveness == selector.LivenessFailed || r.current.Liveness == selector.LivenessDown && r.current.IsUplinkSilent {
+		return false
+	}
+	hasAlternative := r.current.Liveness == selector.LivenessSuspect && len(r.plan.Targets) > 0
+	return hasAlternative || now.Sub(r.outageTime) < min(max(r.current.Timeout, minEarlyFailoverDuration), maxEarlyFailoverDuration)
+}
+
+// isImprovement reports whether the flows may keep the current path, so that only its quality calls for another.
+func (r *measurementRequest) isImprovement() bool {
+	return r.current != nil && !r.current.IsDrained && r.current.IsPermittedBy(r.flowPolicy) && r.plan.Search != selector.SearchUndrained
+}
+
+// requestGroupMeasurements is requestMeasurements for the plan of a group on the path of u, whose state is current.
+func (s *Steering) requestGroupMeasurements(now mesh.Time, plan *selector.Plan, u *pathInUse, group *flow.Group, current *selector.PathState) {
+	if plan.RetryTime > now {
+		u.retryTime = min(u.retryTime, plan.RetryTime)
+	}
+	if plan.RetestsCurrent && u.monitor != nil {
+		s.prober.Retest(now, u.monitor)
+	}
+	if plan.RetestsSite {
+		s.prober.RetestPeer(now, s.prober.FindPeer(u.path.Site))
+	}
+	if plan.Confirmation != nil {
+		if monitor := s.prober.MonitorPath(plan.Confirmation.Path); monitor != nil {
+			s.prober.ConfirmFailure(now, monitor)
+		}
+	}
+	request := measurementRequest{plan: plan, flowPolicy: group.Policy, current: current, outageTime: u.timers.StartTime}
+	if plan.Search != selector.SearchNone {
+		request.sites = s.listSearchedSites(plan, u, group)
+	}
+	if plan.Search >= selector.SearchBlocked {
+		s.restartSearch(u.path.Site, group.Policy, u.timers.SearchTime)
+		if u.timers.SearchTime == now {
+			u.needsUnreportedLegs = u.needsUnreportedLegs || plan.Search == selector.SearchUnreported || s.hasSlowHomeRelay(now, u.path.Site)
+		}
+		if u.needsUnreportedLegs {
+			plan.Search = selector.SearchUnreported
+		}
+	}
+	if hasSearched := s.requestMeasurements(now, &request); hasSearched || u.timers.SearchTime == 0 {
+		u.needsUnreportedLegs = false
+	}
+}
+
+func (s *Steering) listSearchedSites(plan *selector.Plan, u *pathInUse, group *flow.Group) []mesh.SiteID {
+	destination := mesh.Destination{Site: u.path.Site}
+	if plan.SearchesOtherSites {
+		destination = group.Destination
+	}
+	sites := s.listSites(destination)
+	if !slices.Contains(sites, u.path.Site) { // An edit has removed it from the service, but it may be the only site that answers.
+		sites = append(slices.Clip(sites), u.path.Site)
+	}
+	return sites
+}
+
+// requestMeasurements starts the tests, the boosts and the search that the plan of request asks for. It reports whether it searched.
+func (s *Steering) requestMeasurements(now mesh.Time, request *measurementRequest) (hasSearched bool) {
+	plan := request.plan
+	for _, path := range plan.Tests {
+		if s.mayTest(now, request, path) {
+			s.RequestRoundTrip(now, path.Path)
+		}
+	}
+	for _, path := range plan.Boosts {
+		s.boostComparedPath(now, request, path)
+	}
+	if plan.Search != selector.SearchNone {
+		for _, site := range request.sites {
+			if s.maySearch(now, request, site) {
+				s.searchPaths(now, site, request.flowPolicy, plan.Search)
+				hasSearched = true
+			}
+		}
+	}
+	if plan.RetryTime > now {
+		s.deadline = min(s.deadline, plan.RetryTime)
+	}
+	s.recordResult(now, request)
+	return hasSearched
+}
+
+// boostComparedPath samples path faster. A free tunnel without a lost packet needs no attempt, because its comparison ends in a move.
+func (s *Steering) boostComparedPath(now mesh.Time, request *measurementRequest, path *selector.PathState) {
+	monitor := s.prober.MonitorPath(path.Path)
+	isClean := path != request.current && !monitor.IsFallback() && path.Estimate.Upper.LossPercent == 0 &&
+		request.flowPolicy.SLA.IsMetBy(&path.Estimate.Upper)
+	if !isClean && request.isImprovement() && !s.requestAttempt(now, path.Path.Site, getImprovementPurpose(request.flowPolicy), request.current) {
+		return
+	}
+	duration := request.plan.BoostDuration
+	needsBurst := path.Comparison == estimator.ComparisonUnknown && duration == 0 && !isLossKnown(path)
+	if needsBurst && (request.flowPolicy.IsCritical() || path.MeteredCount == 0) {
+		s.prober.BoostRate(now, monitor, probe.RateBurst, 0)
+	} else {
+		s.prober.BoostRate(now, monitor, probe.RateIntense, duration)
+	}
+}
+
+// mayTest reports whether to test path. During an early failover, a free tunnel needs an attempt only until the current path is overdue.
+func (s *Steering) mayTest(now mesh.Time, request *measurementRequest, path *selector.PathState) bool {
+	if path == request.current || path.IsTesting || !request.isEarlyFailover(now) {
+		return true
+	}
+	isFree := path.MeteredCount == 0 && !path.Path.IsRelayed()
+	isOverdue := request.current.IsOverdue || request.current.Liveness >= selector.LivenessDown
+	return isFree && isOverdue || s.inUseByPath[path.Path].carriesCopies() || s.requestEarlyFailover(now, request, path.Path.Site)
+}
+
+// requestEarlyFailover is requestAttempt for purposeEarlyFailover. A single miss on a lossy path is no reason for one.
+func (s *Steering) requestEarlyFailover(now mesh.Time, request *measurementRequest, site mesh.SiteID) bool {
+	isChanceLikely := request.current.Liveness == selector.LivenessSuspect && request.current.Estimate.Lower.LossPercent > probe.FrequentLossPercent
+	return !isChanceLikely && s.requestAttempt(now, site, purposeEarlyFailover, request.current)
+}
+
+func (s *Steering) maySearch(now mesh.Time, request *measurementRequest, site mesh.SiteID) bool {
+	if request.plan.Search >= selector.SearchBlocked {
+		return !request.isEarlyFailover(now) || s.requestEarlyFailover(now, request, site)
+	}
+	return !request.isImprovement() || s.requestAttempt(now, site, getImprovementPurpose(request.flowPolicy), request.current)
+}
+
+func (s *Steering) requestAttempt(now mesh.Time, site mesh.SiteID, purpose searchPurpose, current *selector.PathState) bool {
+	scope, exists := s.findBackoffScope(site, purpose)
+	// No path avoids a host that runs late, and every measurement makes it later.
+	return exists && !s.prober.IsLate(now, site) && s.backoff.requestAttempt(now, scope, site, current.Estimate)
+}
+
+// recordResult ends the backoff for a site to which the plan of request has found a better path.
+func (s *Steering) recordResult(now mesh.Time, request *measurementRequest) {
+	plan := request.plan
+	if len(plan.Targets) == 0 || plan.IsTentative {
+		return
+	}
+	target, purpose := &plan.Targets[0], getImprovementPurpose(request.flowPolicy)
+	switch plan.Reason {
+	case mesh.ReasonPathFailed:
+		purpose = purposeEarlyFailover
+	case mesh.ReasonSLABreach, mesh.ReasonLowerCost:
+		if target.Tier >= selector.TierBad {
+			return
+		}
+	case mesh.ReasonWithinSLA: // A new flow on a free tunnel owes nothing to a search.
+		if target.MeteredCount == 0 && !target.Path.IsRelayed() {
+			return
+		}
+	default:
+		return
+	}
+	if scope, exists := s.findBackoffScope(target.Path.Site, purpose); exists {
+		s.backoff.recordSuccess(now, scope, target.Path.Site)
+	}
+}
+
+func (s *Steering) findBackoffScope(id mesh.SiteID, purpose searchPurpose) (scope backoffScope, exists bool) {
+	site := s.config.Site(id)
+	if site == nil {
+		return backoffScope{}, false
+	}
+	return backoffScope{region: site.RegionID, purpose: purpose}, true
+}
+
+func getImprovementPurpose(flowPolicy *policy.Policy) searchPurpose {
+	if flowPolicy.IsCritical() {
+		return purposeBetterCriticalPath
+	}
+	return purposeBetterPath
+}
