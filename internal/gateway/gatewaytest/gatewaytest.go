@@ -27,6 +27,8 @@ const startTime = mesh.Time(time.Hour)
 type Mesh struct {
 	Now   mesh.Time
 	Nodes []*Node // in site order
+	// DropsDatagram is optional. It fails trunks, given the regions of a datagram's two ends and its sender's uplink.
+	DropsDatagram func(from, to config.RegionID, fromUplink mesh.UplinkIndex) bool
 
 	uplinks     map[netip.AddrPort]nodeUplink // by public endpoint
 	rebindCount uint16
@@ -170,6 +172,9 @@ func (n *Node) SendDatagram(datagram mesh.Datagram) {
 	source := n.ports[datagram.Uplink].recordSend(n.mesh.Now, datagram.Remote)
 	target, exists := n.mesh.uplinks[datagram.Remote]
 	if !exists || n.IsCutOffFrom[target.node] || target.node.IsCutOffFrom[n] || !target.node.ports[target.uplink].admits(n.mesh.Now, source) {
+		return
+	}
+	if n.mesh.DropsDatagram != nil && n.mesh.DropsDatagram(n.Site.RegionID, target.node.Site.RegionID, datagram.Uplink) {
 		return
 	}
 	outboundDelay, isDroppedOutbound := n.crossUplink(datagram.Uplink, true)

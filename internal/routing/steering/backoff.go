@@ -97,7 +97,7 @@ func (b *searchBackoff) requestAttempt(now mesh.Time, scope backoffScope, site m
 	if now < state.resumeTime {
 		return false
 	}
-	state.spentDuration += elapsed
+	state.spentDuration += weighElapsedTime(elapsed, scope.purpose, current)
 	state.worst.LatencyMs = max(state.worst.LatencyMs, current.Mean.LatencyMs)
 	state.worst.JitterMs = max(state.worst.JitterMs, current.Mean.JitterMs)
 	state.worst.LossPercent = max(state.worst.LossPercent, current.Mean.LossPercent)
@@ -106,6 +106,18 @@ func (b *searchBackoff) requestAttempt(now mesh.Time, scope backoffScope, site m
 		return false
 	}
 	return true
+}
+
+// weighElapsedTime returns what elapsed adds to an attempt. Light loss takes more packets to confirm and to compare, so an attempt
+// for it lasts longer, up to a whole window.
+func weighElapsedTime(elapsed time.Duration, purpose searchPurpose, current *estimator.Estimate) time.Duration {
+	const minLightLossPercent, maxLightLossPercent = 0.3, 3.0
+	const minWeight = float64(firstAttemptDuration) / float64(mesh.MaxMeasurementAge)
+	lossPercent := current.Mean.LossPercent
+	if purpose == purposeEarlyFailover || lossPercent < minLightLossPercent || lossPercent >= maxLightLossPercent {
+		return elapsed
+	}
+	return time.Duration(max(lossPercent/maxLightLossPercent, minWeight) * float64(elapsed))
 }
 
 func (s *siteBackoff) getAttemptDuration(purpose searchPurpose) time.Duration {

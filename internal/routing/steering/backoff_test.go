@@ -58,6 +58,17 @@ func TestFutileAttemptsBecomeRareButNeverEnd(t *testing.T) {
 	}
 }
 
+func TestAttemptForLightLossLastsAWindow(t *testing.T) {
+	f, current := newBackoffFixture(), newEstimate(policy.Metrics{LossPercent: 0.7})
+	startTime := f.now
+	for f.requestAttempt(f.now, eastScope, 1, current) {
+		f.now = f.now.Add(testTickInterval)
+	}
+	if duration := f.now.Sub(startTime); (duration - mesh.MaxMeasurementAge).Abs() > testTickInterval {
+		t.Errorf("the attempt lasted %v, expected %v", duration, mesh.MaxMeasurementAge)
+	}
+}
+
 func TestRareRequestsDoNotEndAnAttempt(t *testing.T) {
 	f := newBackoffFixture()
 	for index := range 100 {

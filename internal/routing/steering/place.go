@@ -43,6 +43,9 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 		s.testPreferredTunnels(now, sites, flowPolicy, requestTime)
 	}
 	request.Paths = s.describePaths(now, sites)
+	if request.FirstAnswerTime != 0 {
+		s.markTransitOutages(now, request.Paths)
+	}
 	plan := s.planner.Place(now, request)
 	measurements := measurementRequest{plan: plan, flowPolicy: flowPolicy, sites: sites}
 	if len(plan.Targets) > 0 {
@@ -81,6 +84,23 @@ func (s *Steering) AddSecondPath(now mesh.Time, decision mesh.Decision, flowPoli
 	decision, plan := s.planner.AddSecondPath(now, &pair, decision)
 	s.requestMeasurements(now, &measurementRequest{plan: plan, flowPolicy: flowPolicy})
 	return decision
+}
+
+// markTransitOutages treats a tunnel without a recent round trip like one over a long silent uplink, if it crosses a trunk
+// or a route that is down. A flow to a new destination then waits for one test of it, and not for the slowest possible answer.
+func (s *Steering) markTransitOutages(now mesh.Time, paths []selector.PathState) {
+	for index := range paths {
+		path := &paths[index]
+		if path.Liveness < selector.LivenessDown || now.Sub(path.LastRoundTripTime) < mesh.MaxRoundTripAge {
+			continue
+		}
+		if s.transitOutages == nil {
+			s.transitOutages = s.prober.FindTransitOutages(now)
+		}
+		if s.transitOutages.Affects(s.prober.MonitorPath(path.Path)) {
+			path.IsUplinkSilent, path.UplinkSilenceTime = true, min(path.UplinkSilenceTime, now.Add(-mesh.MaxRoundTripAge))
+		}
+	}
 }
 
 // findFirstAnswerTime returns 0 if one of sites had fresh measurements at startTime. Otherwise it returns when one answered, or now.

@@ -63,6 +63,7 @@ type Steering struct {
 	alternativeWaits map[searchKey]alternativeWait
 	replacedPaths    map[mesh.Path]mesh.Time   // until when each counts as removed; see markReplacedPaths
 	silentSites      map[mesh.SiteID]mesh.Time // see recordSilentSite
+	transitOutages   *probe.TransitOutages     // nil until a placement needs them in this tick
 
 	lastTickTime mesh.Time
 	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
@@ -136,6 +137,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
 	s.backoff.expire(now)
+	s.transitOutages = nil
 	s.expireAlternativeWaits(now)
 	s.expireReplacedPaths(now)
 	s.expireSilentSites()
