@@ -146,12 +146,15 @@ func (r *ranking) insert(inserted Candidate) {
 func (r *ranking) isWithinSLA() bool { return len(r.candidates) > 0 && r.candidates[0].Tier < TierBad }
 
 // testUnranked adds to plan a test of each path that lacks only a recent round trip, and reports whether to wait for an answer.
-// A metered or relayed path whose round trip has expired is left to a search.
+// A metered or relayed path whose round trip has expired is left to a search, and so is a relayed path that another outranks.
 func (p *Planner) testUnranked(now mesh.Time, plan *Plan, ranked *ranking) (isWaiting bool) {
 	for index := range ranked.paths {
 		path := &ranked.paths[index]
 		if ranked.isRanked(now, path) || path.Liveness >= LivenessDown || !path.IsPermittedBy(ranked.policy) ||
 			path.isFallback() && !path.IsTesting && now.Sub(path.LastRoundTripTime) >= mesh.MaxRoundTripAge {
+			continue
+		}
+		if ranked.minTime != 0 && !path.IsTesting && p.hasBetterRelay(now, path, ranked) {
 			continue
 		}
 		plan.Tests = append(plan.Tests, path)
@@ -160,6 +163,24 @@ func (p *Planner) testUnranked(now mesh.Time, plan *Plan, ranked *ranking) (isWa
 		isWaiting = isWaiting || isExpected && p.mayBeatBest(path, ranked)
 	}
 	return isWaiting
+}
+
+// hasBetterRelay reports whether path is relayed, and a better relayed path between the same two uplinks may still answer.
+// Each test keeps a path among those that the next outage tests, so all that a search has ever found would stay.
+func (p *Planner) hasBetterRelay(now mesh.Time, path *PathState, ranked *ranking) bool {
+	if !path.Path.IsRelayed() {
+		return false
+	}
+	candidate := p.Evaluate(path, ranked.policy)
+	for index := range ranked.paths {
+		other := &ranked.paths[index]
+		hasSameEnds := other.Path.Site == path.Path.Site && other.Path.Local == path.Path.Local && other.Path.Remote == path.Path.Remote
+		if hasSameEnds && other.Path.IsRelayed() && other.IsReady(now) && other.IsPermittedBy(ranked.policy) &&
+			new(p.Evaluate(other, ranked.policy)).isBetterThan(&candidate) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeatBest reports whether path may turn out to be in a better tier than the best candidate, or to save a fallback.

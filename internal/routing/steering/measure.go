@@ -15,11 +15,12 @@ import (
 // This file starts the measurements that plans ask for. Those that a promise or an operator's command needs always run.
 // The others run only during an attempt (backoff.go).
 
-// The search of a failover is optional for the timeout of the silent path, within these bounds. They cover the stall of a host,
-// and leave a search, a test and a move the rest of mesh.MaxFailoverTime.
 const (
+	// The search of a failover is optional for the timeout of the silent path, within these bounds. They cover the stall of a host.
 	minEarlyFailoverDuration = 500 * time.Millisecond
 	maxEarlyFailoverDuration = 800 * time.Millisecond
+	// minFailoverReserve is the last time before the deadline of that path, which a search and a test need. A slow path needs two timeouts.
+	minFailoverReserve = 1200 * time.Millisecond
 )
 
 // measurementRequest is a plan with the flows for which it asks for measurements.
@@ -32,15 +33,18 @@ type measurementRequest struct {
 	current *selector.PathState
 	// outageTime is since when current has not been up, or 0.
 	outageTime mesh.Time
+	// isLocalUplinkSilent is true if nothing answers on the local uplink of current.
+	isLocalUplinkSilent bool
 }
 
 // isEarlyFailover reports whether the current path may yet turn out to have lost a packet, or its site to have stalled.
 func (r *measurementRequest) isEarlyFailover(now mesh.Time) bool {
-	if r.outageTime == 0 || r.current.Liveness == selector.LivenessFailed || r.current.Liveness == selector.LivenessDown && r.current.IsUplinkSilent {
+	if r.outageTime == 0 || r.current.Liveness == selector.LivenessFailed || r.current.Liveness == selector.LivenessDown && r.isLocalUplinkSilent {
 		return false
 	}
 	hasAlternative := r.current.Liveness == selector.LivenessSuspect && len(r.plan.Targets) > 0
-	return hasAlternative || now.Sub(r.outageTime) < min(max(r.current.Timeout, minEarlyFailoverDuration), maxEarlyFailoverDuration)
+	isBrief := now.Sub(r.outageTime) < min(max(r.current.Timeout, minEarlyFailoverDuration), maxEarlyFailoverDuration)
+	return (hasAlternative || isBrief) && r.current.FailureDeadline.Sub(now) > max(minFailoverReserve, 2*r.current.Timeout)
 }
 
 // isImprovement reports whether the flows may keep the current path, so that only its quality calls for another.
@@ -65,6 +69,7 @@ func (s *Steering) requestGroupMeasurements(now mesh.Time, plan *selector.Plan, 
 		}
 	}
 	request := measurementRequest{plan: plan, flowPolicy: group.Policy, current: current, outageTime: u.timers.StartTime}
+	request.isLocalUplinkSilent = u.monitor == nil || s.prober.GetGroupStatus(u.monitor).IsLocalSilent
 	if plan.Search != selector.SearchNone {
 		request.sites = s.listSearchedSites(plan, u, group)
 	}
@@ -175,6 +180,9 @@ func (s *Steering) recordResult(now mesh.Time, request *measurementRequest) {
 	target, purpose := &plan.Targets[0], getImprovementPurpose(request.flowPolicy)
 	switch plan.Reason {
 	case mesh.ReasonPathFailed:
+		if request.isEarlyFailover(now) { // Flows also leave a site that has only stalled.
+			return
+		}
 		purpose = purposeEarlyFailover
 	case mesh.ReasonSLABreach, mesh.ReasonLowerCost:
 		if target.Tier >= selector.TierBad {

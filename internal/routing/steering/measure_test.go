@@ -8,42 +8,50 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-// requestSearch reports whether a search with need runs for voice flows on current, whose outage began outageAge ago.
-func (f *fixture) requestSearch(need selector.Search, current selector.PathState, outageAge time.Duration) bool {
-	current.Path, current.Estimate = mesh.Path{Site: targetSite}, lossyPath
-	request := measurementRequest{plan: &selector.Plan{Search: need}, flowPolicy: f.voice, sites: []mesh.SiteID{targetSite}, current: &current}
-	if outageAge != 0 {
-		request.outageTime = f.now.Add(-outageAge)
+// searchRequest is a plan's request for a search for voice flows on a lossy path.
+type searchRequest struct {
+	need                     selector.Search
+	liveness                 selector.Liveness
+	outageAge, remainingTime time.Duration
+	isLocalUplinkSilent      bool
+}
+
+func (f *fixture) requestSearch(search searchRequest) (hasSearched bool) {
+	request := measurementRequest{
+		plan: &selector.Plan{Search: search.need}, flowPolicy: f.voice, sites: []mesh.SiteID{targetSite},
+		isLocalUplinkSilent: search.isLocalUplinkSilent,
+		current: &selector.PathState{
+			Path: mesh.Path{Site: targetSite}, Liveness: search.liveness, Estimate: lossyPath, FailureDeadline: f.now.Add(search.remainingTime),
+		},
+	}
+	if search.liveness != selector.LivenessUp {
+		request.outageTime = f.now.Add(-search.outageAge)
 	}
 	return f.requestMeasurements(f.now, &request)
 }
 
 func TestBackoffNeverHoldsBackARequiredSearch(t *testing.T) {
-	up, down := selector.PathState{Liveness: selector.LivenessUp}, selector.PathState{Liveness: selector.LivenessDown}
+	const ampleTime, blocked, down = 2 * time.Second, selector.SearchBlocked, selector.LivenessDown
+	breach := searchRequest{need: selector.SearchBetter, liveness: selector.LivenessUp}
+	briefOutage := searchRequest{need: blocked, liveness: down, outageAge: minEarlyFailoverDuration - 1, remainingTime: ampleTime}
 	f := newFixture(t, nearDelay)
 	for range 2 * firstAttemptDuration / testTickInterval {
-		f.requestSearch(selector.SearchBetter, up, 0)
-		f.requestSearch(selector.SearchBlocked, down, testTickInterval)
+		f.requestSearch(breach)
+		f.requestSearch(briefOutage)
 		f.runFor(testTickInterval)
 	}
-	for name, testCase := range map[string]struct {
-		need           selector.Search
-		current        selector.PathState
-		outageAge      time.Duration
-		expectedSearch bool
-	}{
-		"breach":         {selector.SearchBetter, up, 0, false},
-		"brief outage":   {selector.SearchBlocked, down, minEarlyFailoverDuration - time.Nanosecond, false},
-		"lasting outage": {selector.SearchBlocked, down, minEarlyFailoverDuration, true},
-		"lasting outage of a slow path": {
-			selector.SearchBlocked, selector.PathState{Liveness: selector.LivenessSuspect, Timeout: 2 * time.Second}, maxEarlyFailoverDuration, true,
-		},
-		"dead uplink": {selector.SearchBlocked, selector.PathState{Liveness: selector.LivenessDown, IsUplinkSilent: true}, testTickInterval, true},
-		"failed path": {selector.SearchBlocked, selector.PathState{Liveness: selector.LivenessFailed}, testTickInterval, true},
-		"drain":       {selector.SearchUndrained, selector.PathState{Liveness: selector.LivenessUp, IsDrained: true}, 0, true},
+	if f.requestSearch(breach) || f.requestSearch(briefOutage) {
+		t.Error("a search ran for a breach or a brief outage, expected both to be paused")
+	}
+	for name, request := range map[string]searchRequest{
+		"lasting outage": {need: blocked, liveness: down, outageAge: minEarlyFailoverDuration, remainingTime: ampleTime},
+		"near deadline":  {need: blocked, liveness: selector.LivenessSuspect, remainingTime: minFailoverReserve},
+		"dead uplink":    {need: blocked, liveness: down, remainingTime: ampleTime, isLocalUplinkSilent: true},
+		"failed path":    {need: blocked, liveness: selector.LivenessFailed, remainingTime: ampleTime},
+		"drain":          {need: selector.SearchUndrained, liveness: selector.LivenessUp},
 	} {
-		if hasSearched := f.requestSearch(testCase.need, testCase.current, testCase.outageAge); hasSearched != testCase.expectedSearch {
-			t.Errorf("%s: requestMeasurements returned %t, expected %t", name, hasSearched, testCase.expectedSearch)
+		if !f.requestSearch(request) {
+			t.Errorf("%s: no search ran, expected one", name)
 		}
 	}
 }

@@ -195,7 +195,7 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch
 			s.sender.Send(now, other, urgency, query)
 		}
 		if !isReachable || current.isBlocked {
-			hasFirstLeg := s.findFirstLiveRank(relay, current.flowPolicy, current.getMinRoundTripTime()) != selector.NoDefaultRank
+			hasFirstLeg := isReachable && s.findFirstLiveRank(relay, current.flowPolicy, current.getMinRoundTripTime()) != selector.NoDefaultRank
 			isForbiddenOnly := isReachable && s.findFirstLiveRank(relay, current.flowPolicy, 0) == selector.NoDefaultRank
 			needsMeteredLeg := !hasFirstLeg && (urgency == mesh.Routine || current.isBlocked && s.isMeteredLegUrgent(site, relay))
 			s.testTunnels(now, relay, current.flowPolicy, isForbiddenOnly || needsMeteredLeg, current.getMinRoundTripTime())
