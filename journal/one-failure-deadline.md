@@ -62,3 +62,10 @@ At 3,000 gateways (simulated, `main-job`, seed 101, one run, before that last ru
 | `TestRelayDiscardsPacketsThatWaitedThroughALongPause` | Its packet that must arrive waits 250 ms instead of 1 s | Bug 573 |
 | The detector's tests of the 1.1 s silence and of `minFailureAge` | `TestFailureDeadline`, and a verdict exactly at the deadline | The deadline holds that silence now. `TestOnlyFailureOverridesDwellTime` is unchanged |
 | `TestUntracedSeedsAreExpectedToViolateAPromise` | A test for each cause ([bug 671](bug-671-untraced-seeds.md)) | Three of its seeds passed by a change of timing alone |
+
+## Random seeds
+
+Seed 910285 broke P5, also at `ea1317e`. A peer rebooted in 93 ms behind 4.2 s of delay, so the packets in flight reached a process without their keys, and the path was silent for a round trip.
+On a slow path the deadline now counts from the restart (`TestRestartOfPeerKeepsDwellingFlowOnSlowPath`).
+
+Seed 910260 is another form of [bug 321](bug-321-slow-default-path.md): the owner paused for 7.7 s while a first flow waited, and the pause used up the wait for a slow default path.

@@ -236,9 +236,13 @@ func TestFailedSlowSecondPathIsDownInTime(t *testing.T) {
 }
 
 func TestRestartOfPeerKeepsDwellingFlowOnSlowPath(t *testing.T) {
-	for _, delay := range []time.Duration{720 * time.Millisecond, 940 * time.Millisecond} {
+	for _, link := range []slowLink{
+		{inboundDelay: 720 * time.Millisecond, outboundDelay: 720 * time.Millisecond},
+		{inboundDelay: 940 * time.Millisecond, outboundDelay: 940 * time.Millisecond},
+		{outboundDelay: 4200 * time.Millisecond},
+	} {
 		f, _ := newDwellingFlowFixture(t, 4)
-		f.slowDownUplink(slowLink{inboundDelay: delay, outboundDelay: delay})
+		f.slowDownUplink(link)
 		f.target.Restart(t)
 		f.RunFor(6 * time.Second)
 		f.expectMoveCount(1)

@@ -24,6 +24,9 @@ func (m *Monitor) FailureDeadline() mesh.Time {
 	if m.hasUnconfirmedRecovery() {
 		deliveryTime = onsetTime
 	}
+	if m.roundTrip > failureSilence { // A restart of the peer loses all that is in flight, which looks like a failure for a round trip.
+		deliveryTime = max(deliveryTime, m.Peer.RestartTime())
+	}
 	pause := max(0, min(m.shard.pauseDuration, m.shard.pauseEndTime.Sub(onsetTime)))
 	return max(
 		onsetTime.Add(mesh.FailureTimeout+pause-m.shard.moveDuration),
