@@ -3,19 +3,14 @@ package replication
 import (
 	"slices"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/gossip"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// compressionFeatureLevel is supported by every release that parses a compressed message.
-const compressionFeatureLevel config.FeatureLevel = 4
-
 // loopbackNetwork queues the messages between the client and the local replica for Advance, and compresses large remote ones.
 type loopbackNetwork struct {
 	remote    gossip.Network
-	peers     gossip.Peers
 	localSite mesh.SiteID
 	queue     [][]byte
 }
@@ -33,7 +28,7 @@ func (n *loopbackNetwork) SendReliable(now mesh.Time, site mesh.SiteID, message 
 		n.queue = append(n.queue, message)
 		return
 	}
-	if wire.IsCompressible(message) && n.peers.GetMaxFeatureLevel(site) >= compressionFeatureLevel {
+	if wire.IsCompressible(message) {
 		message = wire.CompressMessage(message)
 	}
 	n.remote.SendReliable(now, site, message)

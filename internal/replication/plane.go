@@ -46,7 +46,7 @@ func New(now mesh.Time, options Options) (*Plane, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	network := &loopbackNetwork{remote: options.Network, peers: options.Peers, localSite: options.Site}
+	network := &loopbackNetwork{remote: options.Network, localSite: options.Site}
 	disk := store.NewMonitor(options.Storage, options.Executor)
 	options.Network, options.Storage, options.Executor = network, disk, disk
 	if prepareVersion := options.PrepareVersion; prepareVersion != nil {

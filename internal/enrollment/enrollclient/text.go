@@ -16,7 +16,7 @@ import (
 // Mail programs, terminals and spreadsheets wrap, quote and surround it. So it has only letters and digits, and states its own end.
 const (
 	TokenPrefix = "pmtok1_"
-	// MaxTextSize bounds the text that holds a token. A typical token takes about 1,400 bytes.
+	// MaxTextSize bounds the text that holds a token. A typical token takes about 1,200 bytes.
 	MaxTextSize = 1 << 20
 
 	alphabet   = "abcdefghijklmnopqrstuvwxyz234567"

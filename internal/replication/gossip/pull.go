@@ -13,7 +13,7 @@ const (
 	// maxFirstPullTime keeps a source that only sends notices from delaying a version for ever.
 	maxFirstPullTime = time.Minute
 	maxPullDoublings = 4
-	// After maxUnansweredPulls, a timeout counts as a failure of the source. An older release reports none.
+	// After maxUnansweredPulls, a timeout counts as a failure of the source.
 	maxUnansweredPulls  = 3
 	failedSourceTimeout = time.Minute
 )
