@@ -12,6 +12,7 @@ const (
 	dnsPort          = 53
 	dhcpClientPort   = 68
 	snmpAgentPort    = 161
+	bgpPort          = 179
 	dhcpv6ClientPort = 546
 
 	tcpFlagsOffset         = 13
@@ -25,7 +26,7 @@ var matchTCPContinuation = append(matchMeta(expr.MetaKeyL4PROTO, unix.IPPROTO_TC
 	&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: []byte{tcpFlagSYN}})
 
 // addSharedRules drops the host's packets to a shared or a local prefix. Where the prefix may contain underlay
-// addresses, it passes those to an endpoint, DHCP, DNS to a carrier's resolver, and replies, if they come from an uplink's address.
+// addresses, it passes those to an endpoint, DHCP, DNS and BGP to Spec.SharedResolvers, and replies, if they come from an uplink's address.
 // That source alone shows nothing here: a rule that diverts a packet of the mesh also selects that address.
 func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, to destinations, fromOwn, fromUplink clause) {
 	toSharedLocal := f.matchAddress(f.destinationOffset, b.addSet(f, "shared_local", newMembers(b.spec.SharedLocalPrefixes)))
@@ -58,6 +59,8 @@ func (b *rulesetBuilder) listUnderlayRequests(f *family) []clause {
 		for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
 			requests = append(requests, slices.Concat(toResolver, matchPort(protocol, destinationPortOffset, dnsPort)))
 		}
+		// A gateway that is catching up may need its router's routes to reach the replicas.
+		requests = append(requests, slices.Concat(toResolver, matchPort(unix.IPPROTO_TCP, destinationPortOffset, bgpPort)))
 	}
 	return requests
 }

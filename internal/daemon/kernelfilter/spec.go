@@ -49,7 +49,7 @@ type Spec struct {
 	UplinkNeighbors []netip.Prefix // UplinkSubnets without the parts that the mesh has too
 	TunnelPorts     []uint16
 	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared or SharedLocalPrefixes
-	SharedResolvers []netip.Prefix // the addresses within those that may get DNS queries by an uplink
+	SharedResolvers []netip.Prefix // the addresses within those that may get DNS and BGP by an uplink
 	// SharedLocalPrefixes are those of ClassLocal that contain underlay addresses.
 	SharedLocalPrefixes []netip.Prefix
 	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.

@@ -43,7 +43,9 @@ func TestAddressSpaceLookups(t *testing.T) {
 			options := createHost(t)
 			netnstest.RunCommands(t, testCase.commands)
 			active := configtest.ApplyText(t, declareAddressSpace(t, configtest.New(t, 6), "unguarded_prefixes=10.128.0.0/10"), testCase.edit)
-			newTestInstaller(t, options, active).Reconcile()
+			installer := newTestInstaller(t, options, active)
+			installer.SetConfig(active, false)
+			installer.Reconcile()
 			checkLookups(t, testCase.expectedByQuery)
 		})
 	}
@@ -76,6 +78,22 @@ func TestKernelKeepsTheAddressSpaceOfALostGuardFile(t *testing.T) {
 	installer.SetConfig(declared, false)
 	installer.Reconcile()
 	checkLookups(t, map[string]string{"10.99.0.1" + fromLAN: "device", "10.0.1.1": "device"})
+}
+
+func TestRestartExemptsNoLeaseUntilItHasCaughtUp(t *testing.T) {
+	options, genesis := createHost(t), declareAddressSpace(t, configtest.New(t, 6))
+	active := setPrefixes(t, genesis, "site-2", "10.0.2.0/24,10.9.0.0/24,10.10.0.0/24")
+	installer := newTestInstaller(t, options, active)
+	installer.SetConfig(active, false)
+	installer.Reconcile()
+	installer.Close()
+	netnstest.RunCommands(t, "address add 10.9.0.3/24 dev isp\naddress add 10.99.0.3/24 dev isp\nroute add 10.10.0.1 via 198.18.6.1")
+	installer = newTestInstaller(t, options, genesis)
+	installer.Reconcile()
+	checkLookups(t, map[string]string{"10.9.0.2": "device", "10.10.0.1": "device", "10.99.0.2": "device", "198.18.6.9": "isp"})
+	installer.SetConfig(active, false)
+	installer.Reconcile()
+	checkLookups(t, map[string]string{"10.9.0.2": "device", "10.10.0.1": "device", "10.99.0.2": "isp", "198.18.6.9": "isp"})
 }
 
 func TestPlannedSiteStaysGuardedIfItWas(t *testing.T) {
@@ -131,7 +149,8 @@ func TestDeltasGiveTheStateOfAFullPass(t *testing.T) {
 		}
 		active, step = next, step+1
 		installer.SetConfig(active, false)
-		installer.reconcile(context.Background(), false)
+		installer.GuardVersion(active)
+		installer.followInput(context.Background())
 		afterDeltas := readState()
 		if installer.Reconcile(); !reflect.DeepEqual(afterDeltas, readState()) {
 			t.Fatalf("after %q the kernel has\n%s\nexpected\n%s", edit, afterDeltas, readState())

@@ -75,8 +75,37 @@ func newGuard(active *config.Config, inventory Inventory, endpoints []netip.Addr
 	return b.Guard
 }
 
+// withholdNewExemptions removes the exemptions within guarded addresses that previous, which may be nil, lacks. A gateway that is
+// catching up cannot tell whether a site has those addresses: its configuration is old, and its guard file omits most prefixes.
+func (g *Guard) withholdNewExemptions(previous *Guard, host *hostState) {
+	if previous == nil {
+		previous = new(Guard)
+	}
+	g.SpaceResolvers = slices.DeleteFunc(g.SpaceResolvers, func(resolver netip.Prefix) bool {
+		return !slices.Contains(previous.SpaceResolvers, resolver)
+	})
+	if len(g.SpaceResolvers) == 0 {
+		g.SpaceResolvers = nil // as in a file
+	}
+	added := config.SubtractPrefixes(g.Underlay.listNeighbors(), previous.Underlay.listNeighbors())
+	if len(added) == 0 {
+		return
+	}
+	guarded := slices.DeleteFunc(slices.Concat(g.Inventory.AddressSpace, g.Inventory.Remote), config.IsDefaultRoute)
+	g.Underlay.addOverlaps(config.SubtractPrefixes(added, config.SubtractPrefixes(added, guarded)), host)
+}
+
 func (b guardBuilder) addSharedPrefixes(underlayAddresses []netip.Addr) {
+	// Most of the thousands of endpoints are outside these, which a binary search shows several times faster than the sets.
+	guarded := slices.Concat(b.Inventory.AddressSpace, b.Inventory.listOwnPrefixes(), b.Inventory.listDiscardedPrefixes())
+	guarded = config.SubtractPrefixes(slices.DeleteFunc(guarded, config.IsDefaultRoute), nil)
 	for _, address := range underlayAddresses {
+		index, isFirst := slices.BinarySearchFunc(guarded, address, func(prefix netip.Prefix, address netip.Addr) int {
+			return prefix.Addr().Compare(address)
+		})
+		if !isFirst && (index == 0 || !guarded[index-1].Contains(address)) {
+			continue
+		}
 		endpoint := newHostPrefix(address)
 		isGuarded := b.space.hasSpecificCover(endpoint)
 		if b.own.hasSpecificCover(endpoint) {

@@ -82,13 +82,14 @@ type installerInput struct {
 
 // passResult is immutable.
 type passResult struct {
-	config       *config.Config
+	installerInput
 	guard        *Guard
 	host         *hostState
 	filterSpec   kernelfilter.Spec
 	announcement *announcement
 	// guarded holds the prefixes, other than default routes, within which a new address of a peer changes the guard.
-	guarded prefixSet
+	guarded    prefixSet
+	isComplete bool // the pass had no problem
 }
 
 // NewInstaller returns an Installer that starts from genesis, or from the guard file if that is newer.
@@ -203,6 +204,15 @@ func (i *Installer) GetLANs() (lanNames, otherNames []string, source LANSource) 
 // to the handlers, and returns whether it had none. It must not be called concurrently with itself or with Run.
 func (i *Installer) Reconcile() bool { return i.reconcile(context.Background(), true) }
 
+// followInput is reconcile after a change of the input, whose pass GuardVersion has usually made.
+func (i *Installer) followInput(ctx context.Context) bool {
+	if result := i.result.Load(); result != nil && result.isComplete && result.installerInput == *i.input.Load() &&
+		i.announcer.canUpdate(result.announcement) {
+		return i.announcer.updateRoutes(result.announcement) == nil
+	}
+	return i.reconcile(ctx, false)
+}
+
 func (i *Installer) reconcile(ctx context.Context, readsKernel bool) bool {
 	announced, hasRead, isComplete := i.runPass(readsKernel)
 	result := i.result.Load()
@@ -253,9 +263,10 @@ func (i *Installer) runPass(readsKernel bool) (announced []announcedRoute, hasRe
 	if err != nil {
 		i.kernel = nil
 	}
+	result.isComplete = err == nil && fileErr == nil
 	i.result.Store(result)
 	i.handlers.SetDelivery(result.host.describeDelivery(result.config, result.guard.Inventory))
-	return announced, hasRead, err == nil && fileErr == nil
+	return announced, hasRead, result.isComplete
 }
 
 func (i *Installer) planPass(input installerInput) *passResult {
@@ -272,9 +283,12 @@ func (i *Installer) planPass(input installerInput) *passResult {
 	}
 	host := i.options.newHostState(i.kernel.reading, input.config, previous)
 	guard := newGuard(input.config, selectInventory(input, i.options.Site, previous, endpoints, i.kernel, host), endpoints, host)
+	if input.isCatchingUp {
+		guard.withholdNewExemptions(previous, host)
+	}
 	inventory := guard.Inventory
 	return &passResult{
-		config: input.config, guard: guard, host: host,
+		installerInput: input, guard: guard, host: host,
 		announcement: &announcement{
 			config: input.config, site: i.options.Site, shared: newPrefixSet(guard.Shared).members, targets: guard.selectRouteTargets(host),
 		},

@@ -78,7 +78,9 @@ func InstallGuard(options Options, genesis *config.Config) error {
 			endpoints := listEndpoints(genesis)
 			inventory := selectInventory(installerInput{config: genesis, isCatchingUp: true}, options.Site, guard, endpoints, k, host)
 			if guard == nil || !guard.Inventory.hasSamePrefixes(inventory) {
+				previous := guard
 				guard = newGuard(genesis, inventory, endpoints, host)
+				guard.withholdNewExemptions(previous, host)
 			}
 		}
 		// Settings with a mistake declare no LAN, so those of the file stay.

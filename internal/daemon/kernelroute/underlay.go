@@ -17,13 +17,24 @@ type Underlay struct {
 	TunnelPorts []uint16       `json:"tunnel_ports"`
 	// Overlaps lists the parts of Subnets that the mesh or a LAN has too. The host's packets to those are no underlay traffic.
 	Overlaps []netip.Prefix `json:"overlaps,omitempty"`
-	// OverlappedRouters lists the uplinks' routers within Overlaps, which still get DHCP and DNS.
+	// OverlappedRouters lists the uplinks' routers within Overlaps, which still get DHCP, DNS and BGP.
 	OverlappedRouters []netip.Prefix `json:"overlapped_routers,omitempty"`
 }
 
 // listNeighbors returns the addresses to which the host may send any packet by an uplink.
 func (u Underlay) listNeighbors() []netip.Prefix {
 	return config.SubtractPrefixes(u.Subnets, u.Overlaps)
+}
+
+func (u *Underlay) addOverlaps(overlaps []netip.Prefix, host *hostState) {
+	for link, address := range host.iterateUplinkAddresses() {
+		for _, router := range host.routers[link.Index] {
+			if address.Contains(router) && slices.ContainsFunc(overlaps, newHostPrefix(router).Overlaps) {
+				u.OverlappedRouters = append(u.OverlappedRouters, newHostPrefix(router))
+			}
+		}
+	}
+	u.Overlaps, u.OverlappedRouters = config.SortPrefixes(append(u.Overlaps, overlaps...)), config.SortPrefixes(u.OverlappedRouters)
 }
 
 // iterateUplinkAddresses yields each address of an uplink with the length of its subnet, except the link-local ones.
@@ -66,6 +77,7 @@ func (h *hostState) describeUnderlay(active *config.Config, inventory Inventory)
 			underlay.TunnelPorts = append(underlay.TunnelPorts, binding.Address.Port())
 		}
 	}
+	var overlaps []netip.Prefix
 	for link, address := range h.iterateUplinkAddresses() {
 		underlay.Interfaces = append(underlay.Interfaces, link.Name)
 		if address.Bits() == 0 {
@@ -74,23 +86,17 @@ func (h *hostState) describeUnderlay(active *config.Config, inventory Inventory)
 		subnet := address.Masked()
 		remoteOverlaps := listRemoteOverlaps(subnet, active, inventory)
 		if overlapErr == nil && len(remoteOverlaps) > 0 && (h.isBound(link) || len(h.routers[link.Index]) > 0) {
-			overlapErr = fmt.Errorf("the subnet %v of interface %s overlaps the prefix %v of the mesh, so the host reaches only DHCP and DNS there; "+
+			overlapErr = fmt.Errorf("the subnet %v of interface %s overlaps the prefix %v of the mesh, so the host reaches only the router there; "+
 				"renumber one of them", subnet, link.Name, remoteOverlaps[0])
 		}
 		underlay.Subnets = append(underlay.Subnets, subnet)
-		overlaps := slices.Concat(remoteOverlaps, h.listLANOverlaps(subnet, inventory))
-		underlay.Overlaps = append(underlay.Overlaps, overlaps...)
-		for _, router := range h.routers[link.Index] {
-			if subnet.Contains(router) && slices.ContainsFunc(overlaps, newHostPrefix(router).Overlaps) {
-				underlay.OverlappedRouters = append(underlay.OverlappedRouters, newHostPrefix(router))
-			}
-		}
+		overlaps = slices.Concat(overlaps, remoteOverlaps, h.listLANOverlaps(subnet, inventory))
 	}
 	slices.Sort(underlay.Interfaces)
 	slices.Sort(underlay.TunnelPorts)
 	underlay.Interfaces, underlay.TunnelPorts = slices.Compact(underlay.Interfaces), slices.Compact(underlay.TunnelPorts)
-	underlay.Subnets, underlay.Overlaps = config.SortPrefixes(underlay.Subnets), config.SortPrefixes(underlay.Overlaps)
-	underlay.OverlappedRouters = config.SortPrefixes(underlay.OverlappedRouters)
+	underlay.Subnets = config.SortPrefixes(underlay.Subnets)
+	underlay.addOverlaps(overlaps, h)
 	return underlay, overlapErr
 }
 
@@ -101,7 +107,7 @@ func listRemoteOverlaps(subnet netip.Prefix, active *config.Config, inventory In
 		if !prefix.Overlaps(subnet) || config.IsDefaultRoute(prefix) {
 			continue
 		}
-		// A prefix that only the guard file knows counts as a summary until the gateway has caught up.
+		// withholdNewExemptions covers a prefix that only the guard file knows.
 		known, owner, _ := active.LookupRoute(prefix)
 		if prefix.Bits() >= subnet.Bits() || known == prefix && !slices.ContainsFunc(active.ListDestinationSites(owner), active.IsHub) {
 			overlaps = append(overlaps, prefix)

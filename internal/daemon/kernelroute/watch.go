@@ -40,7 +40,7 @@ func (i *Installer) Run(ctx context.Context) {
 		case <-i.hostChanges:
 			work.readsKernel, timer = true, time.After(0)
 		case <-i.inputChanges: // It does not wait for the pause, and leaves the other work for afterwards.
-			work.readsKernel = !i.reconcile(ctx, false) || work.readsKernel
+			work.readsKernel = !i.followInput(ctx) || work.readsKernel
 		case <-timer:
 			startTime := time.Now()
 			isComplete := i.doWork(ctx, work)

@@ -68,18 +68,27 @@ func (s *testSite) readApplyTime(version int) (applyTime time.Time) {
 	return applyTime
 }
 
-// BenchmarkLargeInventory measures a branch with one core in a mesh of 10,000 sites and 100,000 prefixes, of which six sites run.
+// BenchmarkLargeInventory measures a branch with one or two cores in a mesh of 10,000 sites and 100,000 prefixes, of which six sites run.
 // Each iteration is one edit of a prefix and one restart. The metrics are the worst values. An edit's time runs from the first
-// replica that applied it until the branch has. The other gateways share the cores, so give the benchmark at least four.
+// replica that applied it until the branch has. The other gateways share the cores, so give the benchmark eight.
 func BenchmarkLargeInventory(b *testing.B) {
+	for _, coreCount := range []int{1, 2} {
+		b.Run(fmt.Sprint("cores=", coreCount), func(b *testing.B) { measureLargeInventory(b, coreCount) })
+	}
+}
+
+func measureLargeInventory(b *testing.B, coreCount int) {
 	m := newMesh(b, meshOptions{editInventory: func(inventory *config.InventorySpec) { addAbsentSites(inventory, 10_000, 100_000) }})
-	// The branch has the first core to itself.
+	// The branch has the first cores to itself.
 	cores := strings.Fields(m.underlay.runScript(`taskset --cpu-list --pid $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read first last; do
 		seq $first ${last:-$first}; done`))
-	for _, site := range m.sites[1:] {
-		site.commandPrefix = "env -u GOMAXPROCS taskset --cpu-list " + strings.Join(cores[min(1, len(cores)-1):], ",")
+	if len(cores) <= coreCount {
+		b.Skipf("this benchmark needs more than %d cores", coreCount)
 	}
-	m.client.commandPrefix = "env -u GOMAXPROCS taskset --cpu-list " + cores[0]
+	for _, site := range m.sites[1:] {
+		site.commandPrefix = "env -u GOMAXPROCS taskset --cpu-list " + strings.Join(cores[coreCount:], ",")
+	}
+	m.client.commandPrefix = "env -u GOMAXPROCS taskset --cpu-list " + strings.Join(cores[:coreCount], ",")
 	m.startDaemons()
 	m.server.host.serveEcho(voicePort)
 	worstValues := make(map[string]float64)
