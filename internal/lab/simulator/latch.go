@@ -33,8 +33,9 @@ func (l *latch) waitUntilSet() {
 	timeout := unix.NsecToTimespec(int64(yieldInterval))
 	for l.state.Load() == 0 {
 		// Each error means that the state must be read again: it has changed, or a signal or the timeout ended the wait.
-		_, _, errno := unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&l.state)), futexWaitPrivate, 0, uintptr(unsafe.Pointer(&timeout)), 0, 0)
-		if errno == unix.ETIMEDOUT {
+		_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&l.state)), futexWaitPrivate, 0, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+		// This is the loop's only preemption point. The collector's signal merely interrupts the wait, and is repeated sooner than the timeout.
+		if l.state.Load() == 0 {
 			runtime.Gosched()
 		}
 	}

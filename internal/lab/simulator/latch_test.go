@@ -1,0 +1,21 @@
+package simulator
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+)
+
+// A waiter that the runtime cannot preempt would block the collection, and so this test, for ever.
+func TestGarbageCollectionProceedsWhileThreadsWaitForALatch(t *testing.T) {
+	var event latch
+	var waiters sync.WaitGroup
+	for range 2 * runtime.GOMAXPROCS(0) {
+		waiters.Go(event.waitUntilSet)
+	}
+	for range 20 {
+		runtime.GC()
+	}
+	event.set()
+	waiters.Wait()
+}
