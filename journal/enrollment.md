@@ -28,15 +28,20 @@ The hubs' uplinks state 1 Gbit/s, clients lose 2% of what they receive, and the 
 |---|---|--:|--:|--:|
 | One edit for each enrollment, one in progress for each hub | 76 / 150 / 171 | 3,000 | 421 | 1 |
 | Up to 64 in an edit, snapshots not compressed | 26 / 42 / 49 | 53 | 86 | 1 |
-| **Kept:** also compressed | 12 / 23 / 27 | 51 | 81 | 1 |
+| **Kept:** also compressed | 11–12 / 22–23 / 26–27 | 50–52 | 81 | 4 |
 
 An edit costs time in proportion to the inventory, at the leader and then at every running gateway, so combining them matters more in a real rollout than here.
 A refused edit is halved until its cause is alone. The hub's own checks make that rare.
 
 What remains is the hubs' share for downloads, 40 Mbit/s on each uplink, and a window of 16 chunks. The clients' decoding takes most of the CPU time.
 
-**Not measured.** The clients do not start gateways afterwards, so the load of 3,000 first boots is missing, and loopback has no delay: a download takes about ten round trips.
-The lab has no planned sites yet.
+The clients of that benchmark start no gateway. So 300 `pathmesh enroll` processes also ran into the same inventory and continued as gateways, without a forwarder, while a hub was killed
+and restarted: half had a confirmed version after 10 s, 90% after 15 s and all after 18 s, in 21 versions (real processes on loopback, four cores, one run).
+With those gateways running, `inventory apply` changed all 3,000 sites in 10 s and three edits. `site token --planned` signs 3,000 tokens in 0.9 s.
+
+The Debian package was installed into an overlay of the root in a namespace, with a stand-in for systemd that ran the service as its user. `enroll` took 0.5 s, and the site carried traffic.
+
+**Not measured:** 3,000 first boots, links with delay, and systemd itself. The lab has no planned sites yet.
 
 ## Open
 

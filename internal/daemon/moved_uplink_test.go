@@ -66,6 +66,9 @@ func TestSiteReturnsAfterItsUplinkIsRestoredAtLevel3(t *testing.T) {
 	for _, gateway := range gateways {
 		gateway.Start()
 	}
+	if _, err := gateways[0].Client.Config.FoundReplicaGroup(t.Context(), &pathmeshv1.FoundReplicaGroupRequest{}); err != nil {
+		t.Fatal(err)
+	}
 	branch.WaitUntilReady()
 	branch.Stop()
 	commitOperations(t, gateways[0], 2, "update site site-6 !uplinks.mpls")

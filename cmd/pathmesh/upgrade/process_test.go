@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
@@ -135,6 +137,11 @@ func startRelease(t *testing.T, initial release) []*site {
 		s.startProcess(initial.program)
 		sites = append(sites, s)
 	}
+	// A genesis file of an earlier feature level does not state that the mesh is new. The previous release does not ask.
+	daemontest.WaitUntil(t, "the first replica takes the founding command", func() bool {
+		_, err := sites[0].client.Config.FoundReplicaGroup(t.Context(), &pathmeshv1.FoundReplicaGroupRequest{})
+		return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
+	})
 	waitUntilConverged(sites)
 	return sites
 }
