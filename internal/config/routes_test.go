@@ -119,3 +119,13 @@ func checkRouteChanges(r *rapid.T, previous, next *config.Config) {
 		r.Fatalf("changed prefixes %v, expected %v", actual, expected)
 	}
 }
+
+func TestRevertRestoresSiteRouting(t *testing.T) {
+	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 route_preference_by_region.region-1=0")
+	next := configtest.ApplyText(t, base, "update site site-6 route_preference=2 permitted_prefixes=10.64.0.0/16 prefixes=10.0.6.0/24,10.0.7.0/24 "+
+		"!route_preference_by_region.region-1 route_preference_by_region.region-2=3")
+	revert := next.PlanRevert(next.ComposeInventoryUndos([]config.Undo{config.NewUndo(base, next)}))
+	if reverted := configtest.Apply(t, next, revert.Operations...); !reverted.HasSameInventory(base) {
+		t.Errorf("site %+v after the revert, expected %+v", reverted.Site(6), base.Site(6))
+	}
+}

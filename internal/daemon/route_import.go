@@ -14,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
@@ -37,6 +38,7 @@ func (d *daemon) importRoutes() error {
 		d.addTask(importer.watchTable)
 	}
 	d.loop.SubscribeFlush(importer.applyRoutes)
+	d.collectors = append(d.collectors, exporter.NewRouteCollector(d.loop))
 	return nil
 }
 

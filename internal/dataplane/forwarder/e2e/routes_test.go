@@ -15,17 +15,16 @@ import (
 
 // Both data centers, sites 1 and 2, reach these addresses through their LAN hosts.
 const (
-	movedIPv4  = "10.64.1.2"
-	stableIPv4 = "10.64.2.2"
-	stableIPv6 = "fd00:64::2"
+	movedIPv4, movedPrefix = "10.64.1.2", "10.64.1.0/24"
+	stableIPv4             = "10.64.2.2"
+	stableIPv6             = "fd00:64::2"
 )
 
 // routeMesh has an HTTP server at both data centers, which answers with its site's name.
 type routeMesh struct{ *testMesh }
 
-func newRouteMesh(t *testing.T, editDataCenter func(site *config.SiteSpec)) routeMesh {
-	m := routeMesh{newMesh(t, meshOptions{editInventory: func(inventory *config.InventorySpec) {
-		inventory.AddressSpace = parsePrefixList("10.0.0.0/8 172.16.0.0/12 fd00::/8")
+func newRouteMesh(tb testing.TB, editDataCenter func(site *config.SiteSpec)) routeMesh {
+	m := routeMesh{newMesh(tb, meshOptions{editInventory: func(inventory *config.InventorySpec) {
 		inventory.Sites[0].RoutePreference = 200
 		editDataCenter(&inventory.Sites[0])
 		editDataCenter(&inventory.Sites[1])
@@ -77,8 +76,14 @@ func (m routeMesh) expectSite(name string, connections ...net.Conn) {
 
 func (m routeMesh) waitForOutput(site *testSite, arguments, expected string) {
 	m.tb.Helper()
+	var output string
+	defer func() {
+		if m.tb.Failed() {
+			m.tb.Logf("last output:\n%s", output)
+		}
+	}()
 	waitUntil(m.tb, fmt.Sprintf("%q from 'pathmesh %s'", expected, arguments), func() bool {
-		output, _ := m.tryCommand(site, arguments)
+		output, _ = m.tryCommand(site, arguments)
 		return strings.Contains(strings.Join(strings.Fields(output), " "), expected)
 	})
 }
@@ -102,5 +107,42 @@ func TestStaticPrefixAtTwoSitesFollowsPreference(t *testing.T) {
 	_ = m.sites[2].daemon.stopWithSignal(os.Kill)
 	m.waitForSite(stableIPv4, "site-1")
 	m.waitForOutput(m.client, "routes "+stableIPv4, "to site-1 (site-2: not answering)")
+	m.expectSite("site-1", established...)
+}
+
+func TestWithdrawalMovesOnlyItsPrefix(t *testing.T) {
+	t.Parallel()
+	m := newRouteMesh(t, func(site *config.SiteSpec) { site.PermittedPrefixes = parsePrefixList("10.64.0.0/16 fd00:64::/32") })
+	for _, site := range m.sites[1:3] {
+		site.settings["routes"] = "{import_table: 100}"
+	}
+	// Neither counts: one is not permitted, and the other leads to an uplink.
+	m.sites[1].gateway.runScript("ip route add 10.0.3.0/25 via 10.0.1.2 table 100; ip route add 10.64.3.0/24 via 198.18.1.1 table 100")
+	m.startDaemons()
+	m.waitForOutput(m.sites[1], "routes", "This site announces 3 routes, and withholds 1 outside its permitted_prefixes")
+	m.waitForOutput(m.client, "routes", "Learned routes: 6 in use")
+	if count := m.sites[1].sumMetrics(`local_routes{state="not_permitted"}`); count != 1 {
+		t.Errorf("the metric counts %d routes that are not permitted, expected 1", count)
+	}
+	established := []net.Conn{m.waitForSite(stableIPv4, "site-1"), m.waitForSite(stableIPv6, "site-1")}
+	m.waitForSite(movedIPv4, "site-1")
+
+	m.sites[1].gateway.runScript("ip route delete %s table 100", movedPrefix)
+	moved := m.waitForSite(movedIPv4, "site-2")
+	m.sites[2].gateway.runScript("ip route delete 10.64.2.0/24 table 100")
+	m.waitForOutput(m.client, "routes 10.64.0.0/16", "NOTE 10.64.1.0/24 site-2 learned 0 - 10.64.2.0/24 site-1 learned 200 -")
+	m.expectSite("site-1", established...)
+
+	m.sites[1].gateway.runScript("ip route add %s via 10.0.1.2 table 100", movedPrefix)
+	m.waitForSite(movedIPv4, "site-1")
+	m.expectSite("site-2", moved)
+	m.expectSite("site-1", established...)
+
+	// The client's stored routes must have the last change, which it writes at most every 5 s.
+	time.Sleep(6 * time.Second)
+	_ = m.client.daemon.stopWithSignal(os.Kill)
+	m.startDaemon(m.client)
+	m.waitForSite(movedIPv4, "site-1")
+	m.expectSite("site-2", moved)
 	m.expectSite("site-1", established...)
 }
