@@ -69,7 +69,7 @@ func (m routeMesh) measureWithdrawal() time.Duration {
 	})
 	defer receiver.Close()
 	m.client.host.runInside(func() (err error) {
-		sender, err = net.Dial("udp", fmt.Sprintf("%s:%d", movedIPv4, markedPort))
+		sender, err = net.Dial("udp", net.JoinHostPort(movedIPv4, fmt.Sprint(markedPort)))
 		return err
 	})
 	defer sender.Close()
