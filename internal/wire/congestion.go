@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // MessageCongestionReport carries a CongestionReport.
@@ -25,8 +27,9 @@ const (
 // CongestionReport describes the data packets that arrived on the path that carries it. Its layout, with sizes in bytes:
 //
 //	type 1, experiment ID (high six bits) and flags 1, period 2, queue delay 2, previous queue delay 2, loss 2
+//	yield ranks, optional: four bits for each priority, 4
 type CongestionReport struct {
-	// ExperimentID is equal in the reports that one verdict covers. Wire version 2 sends 0, and ignores it and IsUnresponsive.
+	// ExperimentID is equal in the reports that one verdict covers.
 	ExperimentID uint8
 	// IsUnresponsive is the verdict that lower rates reduced neither the delay nor the loss, so the experiment's cuts are of no use.
 	IsUnresponsive bool
@@ -36,7 +39,32 @@ type CongestionReport struct {
 	// QueueDelay is the one-way delay above the path's baseline in this period, and PreviousQueueDelay in the one before.
 	QueueDelay, PreviousQueueDelay time.Duration
 	Loss                           float64 // above the path's baseline, 0 to 1
+	// YieldRanks compares the flows of the path with the others that meet the congestion. Feature level 4 neither sends nor reads them.
+	YieldRanks YieldRanks
 }
+
+// YieldRanks is indexed by priority.
+type YieldRanks [mesh.PriorityCount]YieldRank
+
+// YieldRank tells what share of a congested link's load yields before the flows of one priority on one path. The zero value means
+// that they yield in any case.
+type YieldRank uint8
+
+const (
+	yieldRankBits = 4
+	// yieldRankStepCount steps lead from a preceding share of 0 to one of 1.
+	yieldRankStepCount = 12
+	// YieldRankExempt means that the flows are too small to matter. Its preceding share exceeds 1.
+	YieldRankExempt YieldRank = 1<<yieldRankBits - 1
+)
+
+// NewYieldRank rounds precedingShare, which must be from 0 to 1.
+func NewYieldRank(precedingShare float64) YieldRank {
+	return 1 + YieldRank(math.Round(precedingShare*yieldRankStepCount))
+}
+
+// PrecedingShare is negative for the zero value.
+func (r YieldRank) PrecedingShare() float64 { return (float64(r) - 1) / yieldRankStepCount }
 
 // Append appends the encoding of r to buffer. Durations saturate at about 6.5 s.
 func (r CongestionReport) Append(buffer []byte) []byte {
@@ -51,7 +79,11 @@ func (r CongestionReport) Append(buffer []byte) []byte {
 	for _, duration := range [...]time.Duration{r.Period, r.QueueDelay, r.PreviousQueueDelay} {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(max(duration/queueDelayUnit, 0), math.MaxUint16)))
 	}
-	return binary.BigEndian.AppendUint16(buffer, uint16(math.Round(min(max(r.Loss, 0), 1)*math.MaxUint16)))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(math.Round(min(max(r.Loss, 0), 1)*math.MaxUint16)))
+	for priority := 0; priority < mesh.PriorityCount && r.YieldRanks != (YieldRanks{}); priority += 2 {
+		buffer = append(buffer, byte(r.YieldRanks[priority]<<yieldRankBits|r.YieldRanks[priority+1]))
+	}
+	return buffer
 }
 
 // ParseCongestionReport decodes a MessageCongestionReport.
@@ -68,6 +100,10 @@ func ParseCongestionReport(message []byte) (CongestionReport, error) {
 		*duration = time.Duration(reader.ReadUint16()) * queueDelayUnit
 	}
 	report.Loss = float64(reader.ReadUint16()) / math.MaxUint16
+	for priority, hasRanks := 0, reader.Len() > 0; priority < mesh.PriorityCount && hasRanks; priority += 2 {
+		pair := YieldRank(reader.ReadUint8())
+		report.YieldRanks[priority], report.YieldRanks[priority+1] = pair>>yieldRankBits, pair&YieldRankExempt
+	}
 	return report, reader.Err()
 }
 

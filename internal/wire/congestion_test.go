@@ -22,6 +22,18 @@ func TestCongestionReportRoundTrip(t *testing.T) {
 	}
 }
 
+func TestYieldRanksExtendACongestionReport(t *testing.T) {
+	expected := sampleCongestionReport
+	expected.YieldRanks = YieldRanks{2: NewYieldRank(1), 3: NewYieldRank(0.5), 7: NewYieldRank(0)}
+	message := expected.Append(nil)
+	if report, err := ParseCongestionReport(message); err != nil || report != expected || report.YieldRanks[3].PrecedingShare() != 0.5 {
+		t.Errorf("report %+v (error %v), expected %+v", report, err, expected)
+	}
+	if prefix := sampleCongestionReport.Append(nil); !bytes.HasPrefix(message, prefix) {
+		t.Errorf("message %x, expected the prefix %x, which is all that feature level 4 reads", message, prefix)
+	}
+}
+
 func TestCongestionReportSaturates(t *testing.T) {
 	report, err := ParseCongestionReport(CongestionReport{Period: -time.Second, QueueDelay: time.Hour, Loss: 2}.Append(nil))
 	if expected := (CongestionReport{QueueDelay: 65535 * queueDelayUnit, Loss: 1}); err != nil || report != expected {

@@ -2,8 +2,9 @@
 //
 // The receiver of a path compares the one-way delay and the loss of its data packets with the path's baseline (baseline.go),
 // and reports any excess to the sender (detector.go). The sender lowers the limit of each priority whose delay target the
-// report exceeds, and raises it otherwise (limit.go). A lower priority has a lower target, so it yields first. Paths that
-// cross one risk group share their evidence in each direction (group.go). No gateway knows a link's capacity or its other users.
+// report exceeds, and raises it otherwise (limit.go). A lower priority has a lower target, so it yields first, and small
+// classes are spared (spare.go). Paths that cross one risk group share their evidence in each direction (group.go).
+// No gateway knows a link's capacity or its other users.
 //
 // The state here may be of any age, so path selection must not read it (P4).
 // The package does no I/O and is not safe for concurrent use.
@@ -39,7 +40,7 @@ type FlowTable interface {
 	MeasureLoad(path mesh.Path) flow.Load
 }
 
-// Options configures a Controller. Every field but HasLineFault and OnSaturation is required.
+// Options configures a Controller. The callbacks are optional.
 type Options struct {
 	Site   mesh.SiteID
 	Config *config.Config
@@ -49,6 +50,8 @@ type Options struct {
 	HasLineFault func(now mesh.Time, uplink mesh.UplinkIndex) bool
 	// OnSaturation is called for each report of a queue that the gateway sends or receives, and while a limit throttles a transfer.
 	OnSaturation func(now mesh.Time, path mesh.Path)
+	// OnThrottle is called in each step in which a limit holds priority, and maybe lower ones, below the rate of its flows.
+	OnThrottle func(now mesh.Time, path mesh.Path, priority int)
 }
 
 // Controller is the receiving and the sending half of rate control at one gateway.
@@ -62,6 +65,9 @@ type Controller struct {
 	groups     map[groupKey]*riskGroup
 	// probeFloors has every probed path, because a path's first data packets may already meet a full queue.
 	probeFloors map[mesh.Path]*windowedMinimum
+
+	// The classes that met congestion in the latest step, by local uplink.
+	inboundLoads, outboundLoads [mesh.MaxUplinks]classLoads
 
 	changedPaths []*pathState // those with a flow event since the latest step
 	// congestionTime is when any path last had an episode, a report or a limit, and scanTime when a step last visited every path.
@@ -236,6 +242,7 @@ func (c *Controller) Tick(now mesh.Time) {
 		return
 	}
 	c.scanTime = now
+	c.inboundLoads, c.outboundLoads = [mesh.MaxUplinks]classLoads{}, [mesh.MaxUplinks]classLoads{}
 	c.paths = slices.DeleteFunc(c.paths, func(state *pathState) bool { return !c.updateMembership(now, state) })
 	for _, group := range c.groups {
 		group.summarizeMembers()
@@ -260,11 +267,12 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 	}
 	group := state.poolLoss(&period)
 	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors[path], group); isDue && state.load.HasNonCriticalFlows {
+		report.YieldRanks = c.rankClasses(&c.inboundLoads, state)
 		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
 		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)
 		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget)
 	}
-	if state.detector.isCongested(now) || state.detector.mayBePoliced(now) {
+	if state.detector.isCongested(now) || state.detector.mayBePoliced(now) || state.detector.queueDelay > onsetDelay {
 		c.congestionTime = now
 	}
 }
@@ -278,6 +286,12 @@ func (c *Controller) updateMembership(now mesh.Time, state *pathState) bool {
 		state.lastFlowTime = now
 		for _, group := range state.groups {
 			group.addMember(now, state)
+		}
+		if state.detector.meetsCongestion(now) {
+			c.inboundLoads[state.path.Local].addPath(&state.load.Rates)
+		}
+		if state.limiter.hasOwnReports(now) {
+			c.outboundLoads[state.path.Local].addPath(&state.load.Rates)
 		}
 	}
 	state.isListed = state.load.HasFlows || state.limiter.hasLimits()
@@ -309,9 +323,16 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 	if len(state.groups) > 0 {
 		load = &state.groups[len(state.groups)-1].outboundLoad
 	}
-	if limiter.adjustLimits(now, elapsedTime, congestion, &demand, load) {
+	if priority := limiter.findThrottledPriority(&state.load.Rates); priority != 0 && c.options.OnThrottle != nil {
+		c.options.OnThrottle(now, state.path, priority)
+	}
+	if limiter.adjustLimits(now, elapsedTime, congestion, &demand, load, c.rankClasses(&c.outboundLoads, state)) {
 		c.dataPlane.SetRateLimits(state.path, limiter.published)
 	}
+}
+
+func (c *Controller) rankClasses(loads *[mesh.MaxUplinks]classLoads, state *pathState) wire.YieldRanks {
+	return loads[state.path.Local].rankClasses(&state.load.Rates, hashSites(c.options.Site, state.path.Site))
 }
 
 func (c *Controller) resetLimits(state *pathState) {

@@ -20,8 +20,8 @@ func newCongestedNetwork(tb testing.TB, senderCount int) *network {
 	n := newNetwork(tb, senderCount, mixedDemand, usualBuffer)
 	n.capacity = 10 * units.Mbit
 	n.runFor(10 * time.Second)
-	if n.senders[0].limits[backup] == 0 {
-		tb.Fatalf("limits %v on an overloaded link, expected one for priority %d", n.senders[0].limits, backup)
+	if n.senders[senderCount-1].limits[backup] == 0 {
+		tb.Fatalf("limits %v on an overloaded link, expected one for priority %d", n.senders[senderCount-1].limits, backup)
 	}
 	return n
 }

@@ -92,6 +92,11 @@ func (d *detector) hasStandingQueue(now mesh.Time) bool {
 	return d.standingDuration >= minStandingDuration && now.Sub(d.current.endTime) < maxPeriod
 }
 
+// meetsCongestion reports whether the sender gets reports, or would if the episode had begun.
+func (d *detector) meetsCongestion(now mesh.Time) bool {
+	return now.Sub(d.current.endTime) < maxPeriod && (d.queueDelay > lowestDelayTarget || d.experiment.wasReported)
+}
+
 func (d *detector) mayBePoliced(now mesh.Time) bool {
 	return now < d.episode.policerEndTime || d.experiment.testsPolicer()
 }

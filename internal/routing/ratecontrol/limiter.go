@@ -25,6 +25,9 @@ type limiter struct {
 	expiryTime  mesh.Time // when the next is overdue
 	verdictTime mesh.Time // when the latest verdict arrived
 
+	reportedRanks wire.YieldRanks // by the latest report
+	yieldingShare yieldingShare
+
 	classes   [mesh.PriorityCount]classLimit
 	published mesh.RateLimits
 
@@ -36,9 +39,9 @@ type limiter struct {
 // groupExperimentID stands for the signals of a path's risk groups.
 const groupExperimentID = wire.MaxExperimentID + 1
 
-// joinExperiment must precede the signals of the experiment with id. With id 0, which wire version 2 sends, each signal is one.
+// joinExperiment must precede the signals of the experiment with id.
 func (l *limiter) joinExperiment(now mesh.Time, id uint8) {
-	if id == l.experimentID && id != 0 {
+	if id == l.experimentID {
 		return
 	}
 	for priority := range l.classes {
@@ -88,6 +91,7 @@ func (l *limiter) addReport(now mesh.Time, report wire.CongestionReport) {
 	if report.QueueDelay > onsetDelay && report.QueueDelay > scaleDuration(report.PreviousQueueDelay, progressFactor) {
 		l.expiryTime = l.expiryTime.Add(min(report.QueueDelay, maxPeriod))
 	}
+	l.reportedRanks = report.YieldRanks
 	l.reported = signal{
 		queueDelay: report.QueueDelay, loss: report.Loss, period: period,
 		growth: (report.QueueDelay - report.PreviousQueueDelay).Seconds() / period.Seconds(),
@@ -114,17 +118,38 @@ func (l *limiter) getSignal(now mesh.Time) signal {
 	return l.reported
 }
 
-// adjustLimits reports whether l.published has changed.
-func (l *limiter) adjustLimits(now mesh.Time, elapsedTime time.Duration, congestion signal, demand, load *priorityRates) bool {
-	hasChanged := false
+// adjustLimits reports whether l.published has changed. localRanks are those of the classes among the local site's own.
+func (l *limiter) adjustLimits(
+	now mesh.Time, elapsedTime time.Duration, congestion signal, demand, load *priorityRates, localRanks wire.YieldRanks,
+) bool {
+	l.yieldingShare.update(now, elapsedTime, congestion)
+	hasChanged, yieldingShare := false, l.yieldingShare.getValue(now)
 	for priority := firstLimitedPriority; priority < mesh.PriorityCount; priority++ {
 		class, published := &l.classes[priority], float64(l.published[priority])
-		class.adjust(now, elapsedTime, priority, congestion, float64(demand[priority]), computeGain(load, priority))
+		rank, gain := max(localRanks[priority], l.reportedRanks[priority]), computeGain(load, priority)
+		if rank != 0 { // The classes that yield make up for the spared ones.
+			gain = max(gain, min(1/yieldingShare, maxGain))
+		}
+		if rank.PrecedingShare() >= yieldingShare {
+			*class = classLimit{}
+		} else {
+			class.adjust(now, elapsedTime, priority, congestion, float64(demand[priority]), gain)
+		}
 		if math.Abs(class.rate-published) > publishedResolution*published {
 			l.published[priority], hasChanged = units.Rate(class.rate), true
 		}
 	}
 	return hasChanged
+}
+
+// findThrottledPriority returns the highest priority whose limit is below its rate, or 0.
+func (l *limiter) findThrottledPriority(rates *priorityRates) int {
+	for priority, limit := range l.published {
+		if limit != 0 && limit < rates[priority] {
+			return priority
+		}
+	}
+	return 0
 }
 
 // computeGain returns by how much more than the link's overload a priority must cut, because the

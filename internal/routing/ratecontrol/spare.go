@@ -1,0 +1,133 @@
+package ratecontrol
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// A class is the flows of one priority on one path. A limit costs all of them their SLA, however slight it is. So only as many classes
+// yield as the overload needs: the lowest priority first, and within one the largest. The others are spared until that has failed.
+
+const (
+	// A class above maxSmallShare of a link's load is never spared. It may be a transfer, which would take what the others yield.
+	maxSmallShare = 1.0 / 8
+	// The classes that yield at once have minYieldingShare of the load, and overloadFactor times the overload more, up to maxInitialShare.
+	minYieldingShare = 0.25
+	overloadFactor   = 1.7
+	maxInitialShare  = 0.8
+	// A queue that has not responded within a feedback delay, raises that share to maxYieldingShare within another.
+	maxYieldingShare = 1.05
+	// Without congestion, these shares of the load are spared again per second. Most overloads end when some
+	// flows have moved, so the first relaxation is fast. The slow one applies once congestion has lasted or recurred beyond maxTransientDuration.
+	fastRelaxationRate, slowRelaxationRate = 0.7, 0.03
+	maxTransientDuration                   = 1200 * time.Millisecond
+	// A class of up to maxThinRate is a few packets a second, and yields last.
+	// It never does if all such classes have under maxThinShare of what can yield.
+	maxThinRate  = 64 * units.Kbit
+	maxThinShare = 0.1
+
+	// The size buckets of classes double from smallestBucketRate.
+	smallestBucketRate = 32 * units.Kbit
+	bucketCount        = 16
+)
+
+// classLoads sums the classes of the paths on one local uplink that meet a queue or loss in one direction.
+type classLoads struct {
+	rates [mesh.PriorityCount][bucketCount]units.Rate
+	// total includes the critical priorities, unlike the other two.
+	total, limitable, thin units.Rate
+}
+
+func findBucket(rate units.Rate) int {
+	return min(bits.Len64(uint64(rate/smallestBucketRate)), bucketCount-1)
+}
+
+func (l *classLoads) addPath(rates *priorityRates) {
+	for priority, rate := range rates {
+		l.rates[priority][findBucket(rate)] += rate
+		l.total += rate
+		if priority >= firstLimitedPriority {
+			l.limitable += rate
+		}
+		if priority >= firstLimitedPriority && rate <= maxThinRate {
+			l.thin += rate
+		}
+	}
+}
+
+// rankClasses returns the position of each class of a path in the order of yielding. tieBreak, from 0 to 1, orders the classes of one bucket.
+func (l *classLoads) rankClasses(rates *priorityRates, tieBreak float64) (ranks wire.YieldRanks) {
+	var lowerLoad units.Rate
+	for priority := mesh.PriorityCount - 1; priority >= firstLimitedPriority; priority-- {
+		rate, precedingLoad := rates[priority], float64(lowerLoad)
+		for bucket, bucketRate := range l.rates[priority] {
+			lowerLoad += bucketRate
+			if bucket > findBucket(rate) {
+				precedingLoad += float64(bucketRate)
+			} else if bucket == findBucket(rate) {
+				precedingLoad += tieBreak * float64(max(bucketRate-rate, 0))
+			}
+		}
+		switch {
+		case rate == 0:
+		case rate <= maxThinRate && float64(l.thin) < maxThinShare*float64(l.limitable):
+			ranks[priority] = wire.YieldRankExempt
+		case rate <= maxThinRate:
+			ranks[priority] = wire.NewYieldRank(1)
+		case float64(rate) <= maxSmallShare*float64(l.total):
+			ranks[priority] = wire.NewYieldRank(precedingLoad / float64(l.total))
+		}
+	}
+	return ranks
+}
+
+// hashSites maps two sites to a value in [0, 1). Both ends of a path get the same, so the same flows yield in both directions.
+func hashSites(a, b mesh.SiteID) float64 {
+	_, fraction := math.Modf(float64(a+b) * math.Phi)
+	return fraction
+}
+
+// yieldingShare is the share of a congested link's load that must yield, as one path's reports show it. The zero value has seen none.
+type yieldingShare struct {
+	value float64
+	// The first and the latest signal since releaseDelay passed without one.
+	startTime, updateTime mesh.Time
+	// persistenceTime is since when the congestion has harmed every priority without draining.
+	persistenceTime mesh.Time
+}
+
+func (s *yieldingShare) update(now mesh.Time, elapsedTime time.Duration, congestion signal) {
+	if congestion == (signal{}) {
+		return
+	}
+	quietDuration, previous := now.Sub(s.updateTime), s.getValue(now)
+	if s.updateTime == 0 || quietDuration >= releaseDelay {
+		s.startTime = now
+	}
+	s.value = max(previous, min(minYieldingShare+overloadFactor*(max(congestion.growth, 0)+congestion.loss), maxInitialShare))
+	s.updateTime = now
+	isHarmful := congestion.queueDelay > delayTargets[firstLimitedPriority] || congestion.loss > 0
+	if quietDuration > minFeedbackDelay || !isHarmful || congestion.growth < -backoffShare {
+		s.persistenceTime = now
+	}
+	if feedbackDelay := minFeedbackDelay + 2*congestion.queueDelay; now.Sub(s.persistenceTime) > feedbackDelay {
+		s.value = min(s.value+elapsedTime.Seconds()/feedbackDelay.Seconds(), maxYieldingShare)
+	}
+	// A full buffer hides the size of the overload, and the receiver rejects cuts that do not end its loss in time.
+	if congestion.loss > 0 {
+		s.value = maxYieldingShare
+	}
+}
+
+func (s *yieldingShare) getValue(now mesh.Time) float64 {
+	rate := fastRelaxationRate
+	if s.updateTime.Sub(s.startTime) > maxTransientDuration {
+		rate = slowRelaxationRate
+	}
+	return max(s.value-rate*max(now.Sub(s.updateTime)-minFeedbackDelay, 0).Seconds(), 0)
+}
