@@ -110,7 +110,6 @@ const (
 	ReportUplinkLoss ReportKind = iota
 	ReportTrunkLoss
 	ReportRouteLoss
-	// ReportQueueDelay has no span. With one, it has no magnitude, and Span is the highest priority that the sender throttles on the path.
 	ReportQueueDelay
 	// In the next two, Mean is a scaled count of the group's packets, and Lower counts the lost ones.
 	ReportUplinkCount

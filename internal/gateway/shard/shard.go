@@ -92,7 +92,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 	}
 	s.rates = ratecontrol.New(ratecontrol.Options{
 		Site: options.Site, Config: options.Config, Flows: links, Sender: s.transport, HasLineFault: s.estimator.HasLineFault,
-		OnSaturation: s.probes.RecordSaturation, OnThrottle: s.estimator.RecordThrottle,
+		OnSaturation: s.probes.RecordSaturation,
 	})
 	return s, nil
 }

@@ -42,8 +42,6 @@ type Estimator struct {
 	isPooled bool
 	uplinks  [mesh.MaxUplinks]uplinkGroups
 	reports  mesh.SiteMap[siteReport] // only of the sites that report a fault
-	// throttles has only the sites to which a path was throttled lately.
-	throttles map[mesh.SiteID][]pathThrottle
 
 	siblings []siblingEstimates // by shard index
 
@@ -79,9 +77,7 @@ type route struct {
 }
 
 // New returns an empty Estimator. Unless isPooled is true, a path's estimate is the plain mean of its own samples.
-func New(isPooled bool) *Estimator {
-	return &Estimator{isPooled: isPooled, throttles: map[mesh.SiteID][]pathThrottle{}}
-}
+func New(isPooled bool) *Estimator { return &Estimator{isPooled: isPooled} }
 
 // SetUtilization sets the share of a local uplink's capacity that its flows take. It is 0 if that is unknown.
 func (e *Estimator) SetUtilization(uplink mesh.UplinkIndex, utilization float64) {
@@ -102,7 +98,6 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 	if now >= e.nextExpiryTime {
 		e.nextExpiryTime = now.Add(WindowDuration)
 		e.expireReports(now)
-		e.expireThrottles(now)
 	}
 	queueScore := steadyQueueScore
 	if e.maxLossPercent > maxNoiseBound+backgroundLossPercent {

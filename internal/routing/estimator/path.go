@@ -20,7 +20,6 @@ type Estimate struct {
 	OwnLossPercent float64
 	// QueueDelayMs is the recent growth of the round-trip time on the links that the path shares with others.
 	QueueDelayMs float64
-	Throttle     Throttle
 	// LossScope is the risk group that is blamed for the loss.
 	LossScope Scope
 	// SampleCount is the number of round trips. If it is 0, the estimate is void.
@@ -147,13 +146,12 @@ func (p *Path) Estimate(now mesh.Time) *Estimate {
 	if now >= p.expiryTime {
 		p.updateOwnEstimate(now)
 	}
-	hasReports := p.estimator.reports.Len()+len(p.estimator.throttles) > 0 || p.reportedRoute.isValid(now) || p.reportedQueue.isValid(now)
+	hasReports := p.estimator.reports.Len() > 0 || p.reportedRoute.isValid(now) || p.reportedQueue.isValid(now)
 	if !hasReports && !p.estimator.hasFaults {
 		return &p.own
 	}
 	p.estimate = p.own
 	p.inheritGroups(now)
-	p.inheritThrottles(now)
 	return &p.estimate
 }
 

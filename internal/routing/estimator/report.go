@@ -1,7 +1,6 @@
 package estimator
 
 import (
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -34,19 +33,12 @@ type reportSummary struct {
 // AppendReports appends the local estimates that concern the remote site of the path, for a probe that is sent at now.
 // isSampled is true if that site is testing the path.
 func (p *Path) AppendReports(now mesh.Time, reports []wire.Report, isSampled bool) []wire.Report {
-	firstIndex := len(reports)
 	p.sent = p.visitReports(now, func(kind wire.ReportKind, uplink int, estimate *groupEstimate) {
 		reports = append(reports, wire.Report{
 			Kind: kind, Uplink: mesh.UplinkIndex(uplink), Span: uint8(estimate.span),
 			Age: max(now.Sub(estimate.oldestTime), time.Millisecond), Lower: float32(estimate.Lower), Mean: float32(estimate.Mean),
 		})
 	})
-	if throttle := p.findLocalThrottle(now); throttle.priority != 0 {
-		// A report without a magnitude is void to a peer that does not know throttles. It precedes the one of the queue, which then replaces it.
-		reports = slices.Insert(reports, firstIndex, wire.Report{
-			Kind: wire.ReportQueueDelay, Uplink: p.path.Local, Span: throttle.priority, Age: max(now.Sub(throttle.time), time.Millisecond),
-		})
-	}
 	if !isSampled || !p.estimator.hasLoss {
 		return reports
 	}
@@ -124,11 +116,7 @@ func (p *Path) SetPathReports(now, minSendTime mesh.Time, reports []wire.Report)
 		case wire.ReportRouteLoss:
 			p.reportedRoute = decodeReport(minSendTime, report)
 		case wire.ReportQueueDelay:
-			if report.Span == 0 {
-				p.reportedQueue = decodeReport(minSendTime, report)
-			} else {
-				p.estimator.storeThrottle(pathThrottle{path: p.path, isReported: true, priority: report.Span, time: minSendTime.Add(-report.Age)})
-			}
+			p.reportedQueue = decodeReport(minSendTime, report)
 		case wire.ReportUplinkCount:
 			p.reportedCounts.time, p.reportedCounts.uplink = now, decodeCount(report)
 		case wire.ReportRouteCount:

@@ -50,8 +50,6 @@ type Options struct {
 	HasLineFault func(now mesh.Time, uplink mesh.UplinkIndex) bool
 	// OnSaturation is called for each report of a queue that the gateway sends or receives, and while a limit throttles a transfer.
 	OnSaturation func(now mesh.Time, path mesh.Path)
-	// OnThrottle is called in each step in which a limit holds priority, and maybe lower ones, below the rate of its flows.
-	OnThrottle func(now mesh.Time, path mesh.Path, priority int)
 }
 
 // Controller is the receiving and the sending half of rate control at one gateway.
@@ -322,9 +320,6 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 	load := &demand
 	if len(state.groups) > 0 {
 		load = &state.groups[len(state.groups)-1].outboundLoad
-	}
-	if priority := limiter.findThrottledPriority(&state.load.Rates); priority != 0 && c.options.OnThrottle != nil {
-		c.options.OnThrottle(now, state.path, priority)
 	}
 	if limiter.adjustLimits(now, elapsedTime, congestion, &demand, load, c.rankClasses(&c.outboundLoads, state)) {
 		c.dataPlane.SetRateLimits(state.path, limiter.published)

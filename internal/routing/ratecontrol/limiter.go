@@ -142,16 +142,6 @@ func (l *limiter) adjustLimits(
 	return hasChanged
 }
 
-// findThrottledPriority returns the highest priority whose limit is below its rate, or 0.
-func (l *limiter) findThrottledPriority(rates *priorityRates) int {
-	for priority, limit := range l.published {
-		if limit != 0 && limit < rates[priority] {
-			return priority
-		}
-	}
-	return 0
-}
-
 // computeGain returns by how much more than the link's overload a priority must cut, because the
 // higher priorities of load do not yield. The local site's traffic stands for that of all senders.
 func computeGain(load *priorityRates, priority int) float64 {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -47,14 +46,5 @@ func TestLimitsOfSmallSendersEndSoonAfterATransientOverload(t *testing.T) {
 	n.capacity = units.Gbit
 	if n.runFor(2500 * time.Millisecond); initialCount == 0 || n.countThrottledSenders(backup) > 0 {
 		t.Errorf("%d senders are throttled in the overload and %d after it, expected some and none", initialCount, n.countThrottledSenders(backup))
-	}
-}
-
-func TestThrottledPriorityIsAnnounced(t *testing.T) {
-	n := newCongestedNetwork(t, 1)
-	announced := 0
-	n.senders[0].options.OnThrottle = func(_ mesh.Time, _ mesh.Path, priority int) { announced = priority }
-	if n.runFor(time.Second); announced != backup {
-		t.Errorf("announced priority %d, expected %d", announced, backup)
 	}
 }

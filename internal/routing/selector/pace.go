@@ -23,8 +23,6 @@ const (
 	congestionDelayMs = 10
 	// yieldRate is the share of the yielding flows that leave a congested path per second.
 	yieldRate = 0.5
-	// throttleYieldRate replaces it for flows that are only throttled. A limit withholds a part of their rate, so only a part must leave.
-	throttleYieldRate = 0.15
 )
 
 func computeExitPeriod(priority int) time.Duration {
@@ -60,31 +58,16 @@ func (p *Planner) planYield(group *Group, plan *Plan) {
 	plan.Targets = slices.DeleteFunc(plan.Targets, func(c Candidate) bool {
 		return c.isFallback() || c.Tier == TierDrained || c.Tier == TierBad && !isSevere
 	})
-	rate := throttleYieldRate
-	if hasLongQueue(group.getCurrent(), group.Policy) {
-		rate = yieldRate
-	}
 	if len(plan.Targets) > 0 {
-		plan.Reason, plan.Share = mesh.ReasonCongestion, rate*group.Elapsed.Seconds()
+		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*group.Elapsed.Seconds()
 	}
 }
 
 // MayCongest reports whether the queue of path has grown so much that the lowest priority yields.
 func MayCongest(path *PathState) bool { return path.Estimate.QueueDelayMs > congestionDelayMs }
 
-// isCongested reports whether flows of flowPolicy should yield on path.
+// isCongested reports whether the queue of path has grown so much that flows of flowPolicy should yield.
 func isCongested(path *PathState, flowPolicy *policy.Policy) bool {
-	return hasLongQueue(path, flowPolicy) || isThrottled(path, flowPolicy)
-}
-
-// isThrottled reports whether a rate limit has lately held the priority of flowPolicy, or a higher one, below its rate on path.
-func isThrottled(path *PathState, flowPolicy *policy.Policy) bool {
-	priority := int(path.Estimate.Throttle.Priority)
-	return priority != 0 && priority <= flowPolicy.Priority
-}
-
-// hasLongQueue reports whether the queue of path has grown beyond what flows of flowPolicy tolerate.
-func hasLongQueue(path *PathState, flowPolicy *policy.Policy) bool {
 	return !flowPolicy.IsCritical() && path.Estimate.QueueDelayMs > computeCongestionLimit(flowPolicy)
 }
 

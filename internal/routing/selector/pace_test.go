@@ -7,7 +7,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -105,26 +104,6 @@ func TestMovesSpreadOverComparablePaths(t *testing.T) {
 		}
 		if count < testCase.minCount || count > testCase.maxCount {
 			t.Errorf("%s: %d of %d moves to the lowest cost, expected %d to %d", name, count, drawCount, testCase.minCount, testCase.maxCount)
-		}
-	}
-}
-
-func withThrottle(priority uint8) option {
-	return func(s *selector.PathState) {
-		s.Estimate.Throttle = estimator.Throttle{Priority: priority, UplinkCount: 2}
-	}
-}
-
-func TestFlowsAvoidAPathOnWhichTheirPriorityWasThrottled(t *testing.T) {
-	states := paths{newPath(mpls, 30, withThrottle(5)), newPath(isp, 40)}
-	for priority, expectedReason := range map[int]mesh.Reason{1: mesh.ReasonPending, 4: mesh.ReasonPending, 5: mesh.ReasonCongestion} {
-		if plan := newPlanner().Review(now, newGroup(newPolicy(policy.Spec{Priority: &priority}), 0, states)); plan.Reason != expectedReason {
-			t.Errorf("priority %d: reason %v, expected %v", priority, plan.Reason, expectedReason)
-		}
-	}
-	for flowPolicy, expectedPath := range map[*policy.Policy]mesh.Path{voice: mpls, bulk: isp} {
-		if plan := newPlanner().Place(now, selector.Request{Policy: flowPolicy, Paths: states}); plan.Targets[0].Path != expectedPath {
-			t.Errorf("a new flow of priority %d takes %v, expected %v", flowPolicy.Priority, plan.Targets[0].Path, expectedPath)
 		}
 	}
 }

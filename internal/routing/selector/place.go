@@ -36,7 +36,7 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 		if timeout := p.testCheaperPaths(now, plan, &ranked); !request.IsOverdue && max(request.WaitTime, 0) < timeout {
 			return plan
 		}
-		plan.IsRepeatable = len(plan.Tests) == 0 && ranked.candidates[0].getQueueCostMs(request.Policy) == 0
+		plan.IsRepeatable = len(plan.Tests) == 0 && ranked.candidates[0].Estimate.QueueDelayMs == 0
 		return p.choosePlacement(plan, &ranked)
 	}
 	isWaiting := p.testUnranked(now, plan, &ranked)
