@@ -180,7 +180,7 @@ func (d *daemon) createGateway() (err error) {
 	options := gateway.Options{
 		Site: d.site, Key: d.key, Genesis: d.genesis, IsNewMesh: d.isNewMesh, ReadWallClock: time.Now,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
-		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy,
+		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy, DisableGrants: d.settings.DisableGrants,
 		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),
 		Storage: d.storage, Executor: executor, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,

@@ -27,6 +27,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/announce"
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -49,6 +50,8 @@ type Options struct {
 	IdleProbeInterval time.Duration // see probe.Options
 	// DisableRateControl stops congestion reports and rate limits. The baseline strategies never have them.
 	DisableRateControl bool
+	// DisableGrants neither requests nor issues grants, so that moves are paced by time alone. The baseline strategies never have them.
+	DisableGrants bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
 	// DisableFlowLog places flows without waiting for the disk, for tests that expect Open to return a decision.
@@ -143,9 +146,10 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	if active.Site(options.Site) == nil {
 		return nil, fmt.Errorf("site ID %d is not in the inventory of version %d", options.Site, active.Version)
 	}
+	hasGrants := !options.DisableGrants && options.Strategy == selector.StrategyDefault
 	g.shards, err = shard.NewSet(now, shard.Options{
 		Site: options.Site, Key: options.Key, Config: active, FormerEndpoints: g.plane.SnapshotFormerEndpoints(),
-		Strategy: options.Strategy, TickInterval: g.tickInterval, IdleProbeInterval: options.IdleProbeInterval,
+		Strategy: options.Strategy, TickInterval: g.tickInterval, IdleProbeInterval: options.IdleProbeInterval, HasGrants: hasGrants,
 		Random: source, Logger: options.Logger, Core: links, Sender: options.Sender, Threads: options.Threads,
 	})
 	if err != nil {
@@ -161,10 +165,14 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
 	})
 	g.startRouting(now, active, &options)
+	var grants *grant.Holder
+	if hasGrants {
+		grants = grant.NewHolder(g.transport, active, g.tickInterval)
+	}
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
-		Budget: g.budget,
+		Budget: g.budget, Grants: grants,
 	})
 	var logCopies []flow.LogCopy
 	if options.RuntimeFlowLog.Storage != nil {

@@ -39,6 +39,7 @@ type fileSpec struct {
 	Strategy            selector.Strategy `yaml:"strategy"`
 	TickInterval        *units.Duration   `yaml:"tick_interval"`
 	IdleProbeInterval   *units.Duration   `yaml:"idle_probe_interval"`
+	Grants              *bool             `yaml:"grants"`
 	RateControl         *bool             `yaml:"rate_control"`
 	Redundancy          *bool             `yaml:"redundancy"`
 	MeteredCopiesPerDay *units.Size       `yaml:"metered_copies_per_day"`
@@ -78,6 +79,7 @@ func Load(path string) (*Settings, error) {
 // resolve validates spec, and applies the defaults.
 func (spec *fileSpec) resolve(baseDirectory string) (*Settings, error) {
 	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel, Forwarder: spec.Forwarder}
+	s.DisableGrants = spec.Grants != nil && !*spec.Grants
 	s.DisableRateControl = spec.RateControl != nil && !*spec.RateControl
 	s.DisableRedundancy = spec.Redundancy != nil && !*spec.Redundancy
 	s.MeteredCopyBytesPerDay = convertMeteredCopyCap(spec.MeteredCopiesPerDay)

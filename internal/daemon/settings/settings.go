@@ -35,6 +35,7 @@ type Settings struct {
 	Strategy           selector.Strategy
 	TickInterval       time.Duration // 0 for the gateway's default
 	IdleProbeInterval  time.Duration // 0 for the gateway's default
+	DisableGrants      bool
 	DisableRateControl bool
 	DisableRedundancy  bool
 	LogLevel           slog.Level

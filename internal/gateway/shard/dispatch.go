@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -32,8 +33,8 @@ type Core interface {
 	HandleStall(endTime mesh.Time, duration time.Duration, cause StallCause)
 
 	MeasureLoad(path mesh.Path) flow.Load
-	// MeasureUtilization returns the share of the capacity of a local uplink that its flows take.
-	MeasureUtilization(uplink mesh.UplinkIndex) float64
+	// MeasureUplinkRate returns the summed rate of the flows on a local uplink.
+	MeasureUplinkRate(uplink mesh.UplinkIndex) units.Rate
 }
 
 // PathChange reports a new state of a path.
@@ -56,7 +57,11 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	case messageType.Protocol() == wire.ProtocolProbe:
 		d.probes.HandleMessage(now, arrivalTime, path, message)
 		d.rates.HandleProbe(arrivalTime, path, message)
-	case messageType.Protocol() == wire.ProtocolRate:
+	case messageType == wire.MessageGrantRequest:
+		if d.issuesGrants {
+			d.grants.HandleRequest(now, arrivalTime, path, message)
+		}
+	case messageType == wire.MessageCongestionReport:
 		d.rates.HandleMessage(now, path, message)
 	case messageType == wire.MessageLegQuery:
 		if now.Sub(arrivalTime) < d.set.options.TickInterval+backlogThreshold { // Its sender repeats an older one.

@@ -9,6 +9,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -32,6 +33,7 @@ type Options struct {
 	FormerEndpoints                 transport.FormerEndpoints
 	Strategy                        selector.Strategy
 	TickInterval, IdleProbeInterval time.Duration
+	HasGrants                       bool
 	Random                          *rand.ChaCha8
 	Logger                          *slog.Logger
 	Core                            Core
@@ -51,7 +53,8 @@ type Set struct {
 	mailbox       mailbox
 	coreStepCount atomic.Uint64
 	gate          gate
-	utilizations  [mesh.MaxUplinks]atomic.Uint64 // the bits of Core.MeasureUtilization
+	utilizations  [mesh.MaxUplinks]atomic.Uint64 // the bits of the share of each uplink's capacity that its flows take
+	ramp          *grant.Ramp
 
 	clock        tickClock // unused if the shard is inline
 	locks        lockState
@@ -76,6 +79,7 @@ func NewSet(now mesh.Time, options Options) (*Set, error) {
 	if s.isInline {
 		threads = []Thread{{Sender: options.Sender}}
 	}
+	s.ramp = grant.NewRamp(len(threads))
 	var probes []*probe.Shard
 	for index, thread := range threads {
 		source := options.Random
@@ -117,7 +121,7 @@ func (s *Set) StartStep(now mesh.Time) (isTick bool) {
 	s.coreStepCount.Add(1)
 	if s.isInline {
 		if now >= s.shards[0].clock.nextTickTime {
-			s.publishUtilizations()
+			s.publishUtilizations(now)
 		}
 		s.shards[0].detectStall(now)
 		return s.shards[0].advanceProbes(now)
@@ -128,14 +132,19 @@ func (s *Set) StartStep(now mesh.Time) (isTick bool) {
 		return false
 	}
 	s.clock.startTick(now)
-	s.publishUtilizations()
+	s.publishUtilizations(now)
 	s.publishLoads(now)
 	return true
 }
 
-func (s *Set) publishUtilizations() {
-	for index := range s.prober.Site().Uplinks {
-		s.utilizations[index].Store(math.Float64bits(s.options.Core.MeasureUtilization(mesh.UplinkIndex(index))))
+func (s *Set) publishUtilizations(now mesh.Time) {
+	var loads [mesh.MaxUplinks]grant.Load
+	for index, uplink := range s.prober.Site().Uplinks {
+		loads[index] = grant.Load{Rate: s.options.Core.MeasureUplinkRate(mesh.UplinkIndex(index)), Capacity: uplink.Capacity}
+		s.utilizations[index].Store(math.Float64bits(loads[index].GetUtilization()))
+	}
+	if s.issuesGrants() {
+		s.ramp.SetLoads(now, &loads)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -52,6 +53,11 @@ type Shard struct {
 	estimator *estimator.Estimator
 	rates     *ratecontrol.Controller
 	loads     loadCache
+
+	grants       *grant.Issuer
+	queues       *grant.QueueMeter
+	issuesGrants bool // as of the latest tick
+
 	// restartingSites lists the restarts that the core had not seen when it posted the current task, oldest first.
 	restartingSites []mesh.SiteID
 
@@ -73,11 +79,9 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 	s.probes = probe.NewShard(now, probe.Options{
 		Site: options.Site, Config: options.Config, TickInterval: options.TickInterval, Random: rand.New(source), Sender: links,
 		IdleProbeInterval: options.IdleProbeInterval, Estimator: s.estimator, MissCount: options.Strategy.MissCount(),
-		IsCongested: func(now mesh.Time, path mesh.Path) bool { return s.rates.IsCongested(now, path) },
-		IsForeign:   func(site mesh.SiteID) bool { return set.group.Sharding.FindIndex(site) != index },
-		OnDataSample: func(now mesh.Time, path mesh.Path, sample mesh.DataSample) {
-			s.rates.HandleDataSample(now, path, sample)
-		},
+		IsCongested:   func(now mesh.Time, path mesh.Path) bool { return s.rates.IsCongested(now, path) },
+		IsForeign:     func(site mesh.SiteID) bool { return set.group.Sharding.FindIndex(site) != index },
+		OnDataSample:  s.handleDataSample,
 		OnStateChange: links.handlePathState, OnTestPassed: links.handleTestPassed,
 		OnUplinkChange: links.handleUplinkState, OnPeerVersion: links.handlePeerVersion, Prefetch: s.prefetchTickWork,
 	})
@@ -94,6 +98,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 		Site: options.Site, Config: options.Config, Flows: links, Sender: s.transport, HasLineFault: s.estimator.HasLineFault,
 		OnSaturation: s.probes.RecordSaturation,
 	})
+	s.grants, s.queues = grant.NewIssuer(set.ramp, index, s.transport), grant.NewQueueMeter()
 	return s, nil
 }
 
@@ -154,6 +159,7 @@ func (s *Shard) advanceProbes(now mesh.Time) (hasTicked bool) {
 	if s.isInTick && s.continueTick(now) {
 		s.isInTick, hasTicked = false, true
 		s.shareEstimates(now)
+		s.tickGrants(now)
 	}
 	s.probes.Advance(now)
 	return hasTicked

@@ -12,11 +12,13 @@ type Feature string
 const (
 	// FeatureRateControl is congestion reports and rate limits.
 	FeatureRateControl Feature = "rate-control"
+	// FeatureGrants is the admission of moves by their receiver.
+	FeatureGrants Feature = "grants"
 	// FeatureRedundancy is copies on a second path.
 	FeatureRedundancy Feature = "redundancy"
 )
 
-var knownFeatures = []Feature{FeatureRateControl, FeatureRedundancy}
+var knownFeatures = []Feature{FeatureGrants, FeatureRateControl, FeatureRedundancy}
 
 // Features is a sorted set of features. A pointer to it is a command-line flag.
 type Features []Feature

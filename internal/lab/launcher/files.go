@@ -39,6 +39,7 @@ type settingsFile struct {
 	TickInterval      units.Duration    `json:"tick_interval,omitzero"`
 	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
 	Redundancy        *bool             `json:"redundancy,omitzero"`
+	Grants            *bool             `json:"grants,omitzero"`
 	RateControl       *bool             `json:"rate_control,omitzero"`
 	LogLevel          string            `json:"log_level,omitzero"`
 	Uplinks           []uplinkSettings  `json:"uplinks"`
@@ -84,6 +85,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	}
 	if l.options.Forwarder {
 		file.LANs = []struct{}{} // The applications' addresses are on the loopback interface.
+	}
+	if l.options.DisabledFeatures.Contains(history.FeatureGrants) {
+		file.Grants = new(false)
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureRateControl) {
 		file.RateControl = new(false)

@@ -62,7 +62,8 @@ type uplinkGroups struct {
 	reportedTrunk groupEstimate // from a relay behind the same trunk
 	pooled        linkEstimates // the worst of uplink and trunk here and in the other shards
 
-	trunkQueue, localQueue queueGroup // of the paths that cross the trunk, and of the others
+	trunkQueue, localQueue queueGroup    // of the paths that cross the trunk, and of the others
+	dataQueue              groupEstimate // see SetDataQueue
 	isLoadLight            bool
 	loadDelayMs            float64
 
@@ -114,7 +115,8 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 		e.poolSiblings(now, mesh.UplinkIndex(index))
 		groups.trunkQueue.update(now, queueScore)
 		groups.localQueue.update(now, queueScore)
-		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) || groups.loadDelayMs > 0
+		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) ||
+			groups.dataQueue.isValid(now) || groups.loadDelayMs > 0
 	}
 	e.hasFaults = e.hasFaults || e.hasLoss
 	for index := range e.uplinks {

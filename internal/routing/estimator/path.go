@@ -279,7 +279,11 @@ func (p *Path) inheritGroups(now mesh.Time) {
 
 // estimateLocalQueue returns the growth of the queues at the local end of the path.
 func (p *Path) estimateLocalQueue(now mesh.Time) groupEstimate {
-	if measured := p.getQueueGroup().estimate; measured.isValid(now) && measured.Lower >= p.groups.loadDelayMs {
+	measured := p.getQueueGroup().estimate
+	if p.topology.crossesLocalTrunk() {
+		measured.adoptIfWorse(now, &p.groups.dataQueue)
+	}
+	if measured.isValid(now) && measured.Lower >= p.groups.loadDelayMs {
 		return measured
 	}
 	return groupEstimate{Interval: Interval{Lower: p.groups.loadDelayMs, Mean: p.groups.loadDelayMs}, oldestTime: now}

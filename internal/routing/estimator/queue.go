@@ -86,6 +86,23 @@ func (h *histogram) boundMedian(score float64) (delayMs float64) {
 	return minQueueDelayMs * math.Exp2((float64(bin-1)+rank/float64(h[bin]))/2)
 }
 
+// GetTrunkQueue returns the growth of the round trips that cross the trunk of a local uplink, or 0, and the time of its oldest sample.
+func (e *Estimator) GetTrunkQueue(now mesh.Time, uplink mesh.UplinkIndex) (growthMs float64, oldestTime mesh.Time) {
+	if estimate := &e.uplinks[uplink].trunkQueue.estimate; estimate.isValid(now) {
+		return estimate.Lower, estimate.oldestTime
+	}
+	return 0, now
+}
+
+// SetDataQueue takes the excess of the queue of a local uplink over its recent minimum. Unlike the growth over a recent mean,
+// it persists on a link that keeps filling and draining. It only ranks paths, so it is reported as less than any flow yields to.
+func (e *Estimator) SetDataQueue(uplink mesh.UplinkIndex, excessMs float64, oldestTime mesh.Time) {
+	const noiseMs, maxDelayMs = 1, 9
+	excessMs = max(excessMs-noiseMs, 0)
+	delayMs := maxDelayMs * excessMs / (excessMs + maxDelayMs)
+	e.uplinks[uplink].dataQueue = groupEstimate{Interval: Interval{delayMs, delayMs, delayMs}, oldestTime: oldestTime}
+}
+
 // sumBaseline returns the round trips of the baseline period.
 func (s *series) sumBaseline(now mesh.Time) (baseline sum, oldestTime mesh.Time) {
 	oldestTime = now

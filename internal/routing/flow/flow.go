@@ -88,6 +88,9 @@ func (f *Flow) DwellEnd() mesh.Time { return f.dwellEnd }
 // HasClientLease reports whether a client of the Flow API controls the owned flow.
 func (f *Flow) HasClientLease() bool { return f.hasClientLease }
 
+// ID returns the flow's ID.
+func (f *Flow) ID() ID { return f.id }
+
 // Rate returns the flow's rate in each direction.
 func (f *Flow) Rate() units.Rate { return f.rate }
 

@@ -98,7 +98,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
 	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
 	if mayDefer {
-		plan.Share = p.computeExitShare(now, group, getExitStartTime(now, group), group.IsLocalUplinkSilent)
+		p.paceExit(now, group, plan, getExitStartTime(now, group), group.IsLocalUplinkSilent)
 	}
 }
 

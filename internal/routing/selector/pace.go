@@ -21,7 +21,7 @@ const (
 
 	// congestionDelayMs is the queue growth at which the lowest priority yields. Each higher level tolerates as much again.
 	congestionDelayMs = 10
-	// yieldRate is the share of the yielding flows that leave a congested path per second.
+	// yieldRate is the share of the yielding flows that leave a congested path per second, from twice the queue that they tolerate.
 	yieldRate = 0.5
 )
 
@@ -30,11 +30,8 @@ func computeExitPeriod(priority int) time.Duration {
 }
 
 // computeExitShare returns the probability that a flow of group leaves now, if its exit period began at startTime.
-// isLocalFault is true if the local uplink is to blame, so that no other gateway has the same reason to move.
-func (p *Planner) computeExitShare(now mesh.Time, group *Group, startTime mesh.Time, isLocalFault bool) float64 {
-	if p.strategy != StrategyDefault || isLocalFault && group.IsLocalLoadLight {
-		return 1
-	}
+// It applies where no grant does: towards a branch, a peer of feature level 4, or a site that has not answered.
+func computeExitShare(now mesh.Time, group *Group, startTime mesh.Time) float64 {
 	period, age := computeExitPeriod(group.Policy.Priority), now.Sub(startTime)
 	remainingTime := period - age
 	if age < exitStep {
@@ -53,13 +50,14 @@ func (p *Planner) computeExitShare(now mesh.Time, group *Group, startTime mesh.T
 }
 
 // planYield moves flows off a congested path, slowly, and only to paths that do not cost the flows their own SLA or money.
+// A target must have under half the queue, or two nearly full links would exchange their flows.
 func (p *Planner) planYield(group *Group, plan *Plan) {
-	isSevere := group.getCurrent().Estimate.QueueDelayMs >= 3*computeCongestionLimit(group.Policy)
+	queueMs, limitMs := group.getCurrent().Estimate.QueueDelayMs, computeCongestionLimit(group.Policy)
 	plan.Targets = slices.DeleteFunc(plan.Targets, func(c Candidate) bool {
-		return c.isFallback() || c.Tier == TierDrained || c.Tier == TierBad && !isSevere
+		return c.isFallback() || c.Tier == TierDrained || c.Tier == TierBad && queueMs < 3*limitMs || 2*c.Estimate.QueueDelayMs > queueMs
 	})
 	if len(plan.Targets) > 0 {
-		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*group.Elapsed.Seconds()
+		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*min(queueMs/limitMs-1, 1)*group.Elapsed.Seconds()
 	}
 }
 

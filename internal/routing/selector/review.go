@@ -69,7 +69,7 @@ func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 	switch best := &ranked.candidates[0]; {
 	case cause == mesh.ReasonPolicyChange || mustLeave && best.Tier < current.Tier:
 		plan.Reason, plan.IsForced = cause, cause == mesh.ReasonPolicyChange
-		plan.Share = p.computeExitShare(now, group, cmp.Or(group.ExitTime, now), current.Estimate.LossScope == estimator.ScopeLocalUplink)
+		p.paceExit(now, group, plan, cmp.Or(group.ExitTime, now), current.Estimate.LossScope == estimator.ScopeLocalUplink)
 	case cause == mesh.ReasonCongestion:
 		p.planYield(group, plan)
 	case group.IsReviewDue && p.isWorthDrifting(&current, best, group.Policy, cause):

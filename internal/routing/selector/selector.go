@@ -17,6 +17,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -73,6 +74,9 @@ type PathState struct {
 	Timeout           time.Duration
 	DownTimeout       time.Duration // after which a missing answer supports LivenessDown
 
+	// Grant is that of the remote site. It is set only if flows that are not critical may have to leave their path.
+	Grant grant.Grant
+
 	Estimate *estimator.Estimate
 	// Comparison tells whether an alternative has the loss or the jitter that puts a group's path in breach.
 	Comparison estimator.Comparison
@@ -118,6 +122,10 @@ type Plan struct {
 	IsRepeatable bool
 	// Share is the probability with which each flow that is outside its dwell time moves now.
 	Share float64
+	// IsShareGranted selects the flows whose grant.Hash is below Share, instead of a random draw.
+	IsShareGranted bool
+	// Demand asks for a grant for the other flows.
+	Demand Demand
 	// MovesFastestFlow restricts the plan to the flow of Group.FastestRate.
 	MovesFastestFlow bool
 	// IsForced moves flows into a congested target too.

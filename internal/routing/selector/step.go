@@ -19,6 +19,7 @@ func (p *Planner) Step(now mesh.Time, group Group) (Timers, *Plan) {
 	}
 	if liveness != LivenessUp && plan.Reason == mesh.ReasonPending {
 		p.planOutage(now, &group, plan)
+		p.anticipateDemand(now, &group, plan)
 	}
 	if plan.Reason == mesh.ReasonPending {
 		p.planSecondPath(now, &group, plan)

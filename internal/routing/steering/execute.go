@@ -23,12 +23,14 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isS
 		}
 		described := summary // This copy escapes to the heap, which a settled group must not pay for.
 		s.describeAlternatives(now, u, group, &described)
+		s.describeGrants(now, &described)
 		var plan *selector.Plan
 		u.timers, plan = s.planner.Step(now, described)
 		if plan.Reason == mesh.ReasonDefaultPath {
 			s.recordSilentSite(u.path.Site, max(u.timers.ReachableTime, described.Site.LastRoundTripTime))
 		}
 		s.moveFlows(now, plan, group, &described)
+		s.requestGrant(now, plan, group)
 		s.requestGroupMeasurements(now, plan, u, group, &described.Paths[0])
 	}
 }
@@ -66,7 +68,7 @@ func (s *Steering) moveEachFlow(now mesh.Time, plan *selector.Plan, group *flow.
 	}
 	for owned := range flows {
 		s.moveBudget--
-		if s.random.Float64() >= plan.Share {
+		if !s.isInShare(plan, owned) {
 			continue
 		}
 		decision, ok := s.planner.DrawMove(now, described, plan)

@@ -17,6 +17,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -36,6 +37,7 @@ type Options struct {
 	Prober   *probe.Prober
 	Sender   flow.Sender
 	Budget   *budget.Budget
+	Grants   *grant.Holder // may be nil
 }
 
 // Steering implements flow.Selector.
@@ -47,6 +49,7 @@ type Steering struct {
 	sender   flow.Sender
 	planner  *selector.Planner
 	table    *flow.Table
+	grants   *grant.Holder
 
 	budget        *budget.Budget
 	acceptsCopies bool
@@ -84,6 +87,7 @@ func New(now mesh.Time, options Options) *Steering {
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
 		planner:          selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
 		budget:           options.Budget,
+		grants:           options.Grants,
 		inUseByPath:      make(map[mesh.Path]*pathInUse),
 		services:         make(map[serviceKey]serviceChoice),
 		searches:         make(map[searchKey]*pathSearch),
@@ -110,6 +114,7 @@ func (s *Steering) SetEnabled(now mesh.Time, isEnabled bool) {
 func (s *Steering) SetConfig(now mesh.Time, next *config.Config) {
 	s.markReplacedPaths(now, next)
 	s.config = next
+	s.grants.SetConfig(next)
 	clear(s.services)
 	for _, u := range s.pathsInUse {
 		s.attachMonitor(now, u)
@@ -162,6 +167,7 @@ func (s *Steering) Advance(now mesh.Time) {
 	}
 	s.hasNewInput = false
 	s.stepFailingPaths(now)
+	s.grants.SendRequests(now)
 	s.elapsed, s.deadline = 0, max(s.deadline, now.Add(probe.DeadlineGranularity))
 	s.table.RetryPending(now)
 }

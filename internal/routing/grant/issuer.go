@@ -1,0 +1,153 @@
+package grant
+
+import (
+	"math"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// requestLifetime is how long a request waits without a renewal. Its flows have then left by themselves, or their path has recovered.
+const requestLifetime = renewalInterval + answerTimeout
+
+// Issuer answers the requests of the peers of one shard.
+type Issuer struct {
+	shardIndex int
+	ramp       *Ramp
+	sender     Sender
+
+	requestsBySite map[mesh.SiteID]*request
+	requests       []*request // in order of arrival
+	buffer         []byte
+}
+
+// request holds the demands of one site that have not been granted.
+type request struct {
+	wire.GrantRequest
+	path        mesh.Path
+	arrivalTime mesh.Time
+	demandTimes [mesh.PriorityCount]mesh.Time // when each was last stated
+	// lastGrantTime spaces the grants, because each replaces the one before.
+	lastGrantTime mesh.Time
+}
+
+// NewIssuer returns the Issuer of the shard at shardIndex. All shards of a gateway share ramp.
+func NewIssuer(ramp *Ramp, shardIndex int, sender Sender) *Issuer {
+	return &Issuer{shardIndex: shardIndex, ramp: ramp, sender: sender, requestsBySite: map[mesh.SiteID]*request{}}
+}
+
+// HandleRequest answers a wire.MessageGrantRequest at once. What it cannot grant yet waits for a Tick.
+func (i *Issuer) HandleRequest(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
+	received, err := wire.ParseGrantRequest(message)
+	if err != nil || now.Sub(arrivalTime) >= requestLifetime {
+		return
+	}
+	waiting := i.requestsBySite[path.Site]
+	if waiting == nil {
+		waiting = &request{}
+		i.requestsBySite[path.Site], i.requests = waiting, append(i.requests, waiting)
+	}
+	waiting.SendTime, waiting.UsedLevel, waiting.path, waiting.arrivalTime = received.SendTime, received.UsedLevel, path, arrivalTime
+	for priority, demand := range received.Demands {
+		if demand.Uplinks != 0 {
+			waiting.Demands[priority], waiting.demandTimes[priority] = demand, arrivalTime
+		}
+	}
+	if !i.serveRequest(now, waiting) {
+		i.sendGrant(now, waiting, wire.Grant{})
+	}
+}
+
+// Tick passes the shard's measurements to the ramp, and grants what that has room for.
+func (i *Issuer) Tick(now mesh.Time, queues *[mesh.MaxUplinks]Queue) {
+	i.ramp.setQueues(now, i.shardIndex, queues)
+	if len(i.requests) == 0 {
+		return
+	}
+	for _, waiting := range i.requests {
+		waiting.expireDemands(now)
+	}
+	for priority := range mesh.PriorityCount {
+		i.ramp.setBacklog(i.shardIndex, i.findBacklog())
+		for _, waiting := range i.requests {
+			if waiting.findFirstPriority() == priority && waiting.lastGrantTime != now {
+				i.serveRequest(now, waiting)
+			}
+		}
+	}
+	i.requests = slices.DeleteFunc(i.requests, func(waiting *request) bool {
+		isFinished := waiting.findFirstPriority() == mesh.PriorityCount
+		if isFinished {
+			delete(i.requestsBySite, waiting.path.Site)
+		}
+		return isFinished
+	})
+	i.ramp.setBacklog(i.shardIndex, i.findBacklog())
+}
+
+func (i *Issuer) findBacklog() (result backlog) {
+	for _, waiting := range i.requests {
+		for priority, demand := range waiting.Demands {
+			result[priority] |= demand.Uplinks
+		}
+	}
+	return result
+}
+
+func (r *request) expireDemands(now mesh.Time) {
+	for priority, demandTime := range r.demandTimes {
+		if now.Sub(demandTime) >= requestLifetime {
+			r.Demands[priority] = wire.Demand{}
+		}
+	}
+}
+
+// findFirstPriority returns the highest priority that waits, or mesh.PriorityCount.
+func (r *request) findFirstPriority() (priority int) {
+	for priority < mesh.PriorityCount && r.Demands[priority].Uplinks == 0 {
+		priority++
+	}
+	return priority
+}
+
+// serveRequest grants the demands of waiting in order of priority, as far as one uplink has room, and reports whether it granted any.
+func (i *Issuer) serveRequest(now mesh.Time, waiting *request) bool {
+	granted, uplinks := wire.Grant{}, mesh.AllUplinks
+	for priority := waiting.findFirstPriority(); priority < mesh.PriorityCount; priority = waiting.findFirstPriority() {
+		demand := &waiting.Demands[priority]
+		restricted := *demand
+		restricted.Uplinks &= uplinks
+		reserved := i.ramp.reserve(now, priority, restricted)
+		fraction := reserved.fraction
+		if fraction == 0 {
+			break
+		}
+		usedShare := getShare(waiting.UsedLevel, priority)
+		if usedShare == 1 { // That grant was for other flows.
+			usedShare = 0
+		}
+		level := math.Ceil(wire.GrantLevelsPerPriority * (float64(priority) + usedShare + (1-usedShare)*fraction))
+		granted = wire.Grant{Age: now.Sub(reserved.oldestTime), Uplink: reserved.uplink, Level: wire.GrantLevel(level)}
+		uplinks = mesh.UplinkSet(0).With(reserved.uplink, true)
+		if getShare(granted.Level, priority) < 1 {
+			demand.Rate -= units.Rate(fraction * float64(demand.Rate))
+			demand.FlowCount -= uint32(fraction * float64(demand.FlowCount))
+			break
+		}
+		*demand = wire.Demand{}
+	}
+	if granted.Level == 0 {
+		return false
+	}
+	waiting.UsedLevel, waiting.lastGrantTime = granted.Level, now
+	i.sendGrant(now, waiting, granted)
+	return true
+}
+
+func (i *Issuer) sendGrant(now mesh.Time, waiting *request, granted wire.Grant) {
+	granted.RequestTime, granted.HoldTime = waiting.SendTime, max(now.Sub(waiting.arrivalTime), 0)
+	i.buffer = granted.Append(i.buffer[:0])
+	i.sender.Send(now, waiting.path, mesh.Urgent, i.buffer)
+}

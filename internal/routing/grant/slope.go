@@ -1,0 +1,42 @@
+package grant
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Changes over differenceSpan are compared, because differences are free of the drift of the clocks. A shorter span has more noise.
+	differenceSpan = 400 * time.Millisecond
+	// minNoiseMs keeps a delay that happens not to change from proving an infinite capacity.
+	minNoiseMs = 0.05
+	// The bound of a slope is boundScore standard errors above its estimate, which is significant at significanceScore.
+	// Overlapping differences understate that error.
+	boundScore        = 2.0
+	significanceScore = 3.0
+)
+
+// slope is how fast the queue of an uplink grows with its load. The less capacity is spare, the faster. No formula for the queue is assumed.
+type slope struct {
+	// upperBound is in ms for each bit/s. It is positive, and large while the load has hardly changed.
+	upperBound    float64
+	isSignificant bool
+}
+
+// estimateSlope fits the changes of the delay to those of the load, by least squares. Before a fault, the flows that begin and end
+// provide the changes. After one, the first moves are so much larger that they decide the fit.
+func (h history) estimateSlope() slope {
+	var rateSquares, products, delaySquares, count float64
+	for _, end := range h[h.findIndex(h[0].time.Add(differenceSpan+measurementLag)):] {
+		start := h.findSample(end.time.Add(-differenceSpan))
+		rateChange := float64(h.findSample(end.time.Add(-measurementLag)).rate - h.findSample(start.time.Add(-measurementLag)).rate)
+		delayChange := end.queue.DelayMs - start.queue.DelayMs
+		rateSquares, products = rateSquares+rateChange*rateChange, products+rateChange*delayChange
+		delaySquares, count = delaySquares+delayChange*delayChange, count+1
+	}
+	rateSquares = max(rateSquares, 1)
+	estimate := products / rateSquares
+	variance := max(delaySquares-estimate*products, 0)/max(count, 1) + minNoiseMs*minNoiseMs
+	standardError := math.Sqrt(variance / rateSquares)
+	return slope{upperBound: max(estimate, 0) + boundScore*standardError, isSignificant: estimate > significanceScore*standardError}
+}

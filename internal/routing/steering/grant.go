@@ -1,0 +1,67 @@
+package steering
+
+import (
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/grant"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// HandleGrant processes a wire.MessageGrant of site. The flows that wait for it on a failing path move in the next Advance.
+func (s *Steering) HandleGrant(now mesh.Time, site mesh.SiteID, message []byte) {
+	if !s.grants.HandleGrant(now, site, message) {
+		return
+	}
+	s.hasNewInput = true
+	for _, u := range s.failing {
+		if u.path.Site == site {
+			u.retryTime = now
+		}
+	}
+}
+
+// describeGrants completes the paths of a group that may have to leave its path.
+func (s *Steering) describeGrants(now mesh.Time, described *selector.Group) {
+	if described.Policy.IsCritical() || described.BreachTime == 0 && described.Paths[0].Liveness == selector.LivenessUp {
+		return
+	}
+	s.setGrants(now, described.Paths)
+	if described.Service != nil {
+		s.setGrants(now, described.Service.OtherPaths)
+	}
+}
+
+func (s *Steering) setGrants(now mesh.Time, states []selector.PathState) {
+	for index := range states {
+		if site := states[index].Path.Site; index > 0 && site == states[index-1].Path.Site {
+			states[index].Grant = states[index-1].Grant
+		} else {
+			states[index].Grant = s.grants.GetGrant(now, site)
+		}
+	}
+}
+
+// isInShare reports whether owned is among the flows that plan moves now.
+func (s *Steering) isInShare(plan *selector.Plan, owned *flow.Flow) bool {
+	if plan.IsShareGranted {
+		return grant.Hash(s.prober.Site().ID, uint64(owned.ID())) < plan.Share
+	}
+	return s.random.Float64() < plan.Share
+}
+
+// requestGrant asks for the admission of the flows that plan has left in group.
+func (s *Steering) requestGrant(now mesh.Time, plan *selector.Plan, group *flow.Group) {
+	demand, priority := plan.Demand, group.Policy.Priority
+	if demand.Uplinks == 0 || group.Len() == 0 || !s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
+		return
+	}
+	flows, added := group.Movable(now), wire.Demand{Uplinks: demand.Uplinks, Alternatives: demand.Alternatives}
+	if plan.OverridesDwell {
+		flows = group.Flows()
+	}
+	for owned := range flows {
+		added.Rate, added.FlowCount = added.Rate+owned.Rate(), added.FlowCount+1
+	}
+	s.grants.AddDemand(demand.Path, priority, added)
+}
