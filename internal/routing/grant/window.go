@@ -63,20 +63,38 @@ func findEffectivePriority(uplinks *[mesh.MaxUplinks]uplinkState, usable mesh.Up
 	return priority
 }
 
-// computeWindows gives each uplink that senders ask for an equal start, and doubles its window while its queue has headroom.
+// computeWindows divides the gateway's window among the uplinks that senders ask for, so that their queues grow alike.
 func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.UplinkSet, priority int) (windows [mesh.MaxUplinks]units.Rate) {
-	var totalRate, maxCapacity, requestedCount float64
+	var totalRate, totalIncrease, maxCapacity, weightSum, requestedCount float64
+	var weights [mesh.MaxUplinks]float64
+	hasResponse := false
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
-		totalRate += float64(uplinks[index].measuredRate)
+		u := &uplinks[index]
+		totalRate, totalIncrease = totalRate+float64(u.measuredRate), totalIncrease+float64(u.increase)
 		if requested.Contains(index) {
-			requestedCount, maxCapacity = requestedCount+1, max(maxCapacity, float64(uplinks[index].capacity))
+			weights[index] = u.getHeadroom(priority) / u.slope.upperBound
+			weightSum, requestedCount, maxCapacity = weightSum+weights[index], requestedCount+1, max(maxCapacity, float64(u.capacity))
+			hasResponse = hasResponse || u.slope.isSignificant || u.queueMs > lowestToleranceMs/2
 		}
 	}
 	initial := max(float64(minWindow), initialLoadShare*totalRate, initialCapacityShare*maxCapacity)
-	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
-		if u := &uplinks[index]; requested.Contains(index) {
-			windows[index] = units.Rate(u.getHeadroom(priority) * max(blindShare*initial/requestedCount, growthFactor*float64(u.increase)))
+	for index, weight := range weights {
+		if weight == 0 {
+			continue
 		}
+		u := &uplinks[index]
+		headroom, window := u.getHeadroom(priority), max(initial, growthFactor*totalIncrease)*weight/weightSum
+		floor := headroom * floorShare * initial
+		switch {
+		case hasResponse:
+			window = min(window, max(slopeGain*weight*getToleranceMs(priority), floor))
+		case requestedCount > 1:
+			window = headroom * max(blindShare*initial/requestedCount, blindGrowth*float64(u.measuredRate))
+		}
+		if u.capacity > 0 {
+			window = min(window, max(float64(u.capacity-u.measuredRate), floor))
+		}
+		windows[index] = units.Rate(window)
 	}
 	return windows
 }

@@ -29,7 +29,8 @@ func (plan *Plan) isSubjectToGrant(group *Group) bool {
 		return false
 	}
 	// That site does not see the bottleneck of a metered or relayed path. A grant could send flows that need no trunk across two.
-	return !best.isFallback() && !slices.ContainsFunc(plan.Targets, func(c Candidate) bool { return c.Trunks[0] == c.Trunks[1] && c.isComparableTo(best) })
+	needsNoTrunk := func(c Candidate) bool { return c.Trunks[0] == c.Trunks[1] && c.isComparableTo(best) }
+	return !best.isFallback() && !slices.ContainsFunc(plan.Targets, needsNoTrunk)
 }
 
 // followGrant restricts plan to the flows that the site of its targets admits, and to the uplink on which it does.
