@@ -12,7 +12,7 @@ const (
 	minNoiseMs = 0.05
 	// The bound of a slope is boundScore standard errors above its estimate, which is significant at significanceScore.
 	// Overlapping differences understate that error.
-	boundScore        = 2.0
+	boundScore        = 1.0
 	significanceScore = 3.0
 )
 

@@ -60,7 +60,7 @@ type Demand struct {
 
 // describeDemand counts the paths that a failover is testing as targets, because they will be when the grant arrives.
 func (p *Planner) describeDemand(now mesh.Time, group *Group, plan *Plan) Demand {
-	demand := Demand{Path: plan.Targets[0].Path}
+	demand, fastest := Demand{Path: plan.Targets[0].Path}, plan.Targets[0].PathState
 	for index := range plan.Targets {
 		if target := &plan.Targets[index]; target.isComparableTo(&plan.Targets[0]) {
 			demand.Uplinks = demand.Uplinks.With(target.Path.Remote, true)
@@ -68,18 +68,25 @@ func (p *Planner) describeDemand(now mesh.Time, group *Group, plan *Plan) Demand
 	}
 	for index := range group.listAlternatives() {
 		path := &group.listAlternatives()[index]
-		if path.Liveness > LivenessUp || path.Path.Remote == group.getCurrent().Path.Remote || !path.IsPermittedBy(group.Policy) ||
-			!new(p.Evaluate(path, group.Policy)).isComparableTo(&plan.Targets[0]) {
+		if path.Liveness > LivenessSuspect || path.Path.Remote == group.getCurrent().Path.Remote || !path.IsPermittedBy(group.Policy) ||
+			path.isFallback() || path.Path.Site != demand.Path.Site {
 			continue
 		}
-		demand.Alternatives = demand.Alternatives.With(path.Path.Remote, true)
-		if group.getCurrent().Liveness != LivenessUp && slices.Contains(plan.Tests, path) {
+		candidate := p.Evaluate(path, group.Policy)
+		if candidate.Tier < TierBad && candidate.Preference <= plan.Targets[0].Preference {
+			demand.Alternatives = demand.Alternatives.With(path.Path.Remote, true)
+			if path.Estimate.SampleCount > 0 && path.Estimate.Mean.LatencyMs < fastest.Estimate.Mean.LatencyMs {
+				fastest = path
+			}
+		}
+		if group.getCurrent().Liveness != LivenessUp && path.Liveness <= LivenessUp &&
+			candidate.isComparableTo(&plan.Targets[0]) && slices.Contains(plan.Tests, path) {
 			demand.Uplinks = demand.Uplinks.With(path.Path.Remote, true)
 		}
 	}
-	// Critical flows leave a brownout at the same time, for the lowest cost and without a grant. The hub must see their load there first.
-	others := demand.Alternatives.With(demand.Path.Remote, false)
-	if others != 0 && group.getCurrent().Liveness == LivenessUp && group.BreachTime != 0 && now.Sub(cmp.Or(group.ExitTime, now)) < exitStep {
+	// Critical flows leave a brownout at the same time, mostly for the fastest path and without a grant. The hub must see their load there first.
+	others := demand.Alternatives.With(fastest.Path.Remote, false)
+	if others != 0 && group.getCurrent().Liveness <= LivenessSuspect && group.BreachTime != 0 && now.Sub(cmp.Or(group.ExitTime, now)) < exitStep {
 		demand.Uplinks &= others
 	}
 	return demand

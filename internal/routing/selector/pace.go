@@ -21,8 +21,10 @@ const (
 
 	// congestionDelayMs is the queue growth at which the lowest priority yields. Each higher level tolerates as much again.
 	congestionDelayMs = 10
-	// yieldRate is the share of the yielding flows that leave a congested path per second, from twice the queue that they tolerate.
-	yieldRate = 0.5
+	// yieldRate is the share of the yielding flows that leave a congested path per second, at twice the queue that they tolerate.
+	// It grows with the excess, up to maxYieldFactor times.
+	yieldRate      = 0.5
+	maxYieldFactor = 3
 )
 
 func computeExitPeriod(priority int) time.Duration {
@@ -57,7 +59,22 @@ func (p *Planner) planYield(group *Group, plan *Plan) {
 		return c.isFallback() || c.Tier == TierDrained || c.Tier == TierBad && queueMs < 3*limitMs || 2*c.Estimate.QueueDelayMs > queueMs
 	})
 	if len(plan.Targets) > 0 {
-		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*min(queueMs/limitMs-1, 1)*group.Elapsed.Seconds()
+		p.avoidLowestCost(group, plan)
+	}
+	if len(plan.Targets) > 0 {
+		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*min(queueMs/limitMs-1, maxYieldFactor)*group.Elapsed.Seconds()
+	}
+}
+
+// avoidLowestCost removes the remote uplink of the best target from plan if another has room, even one whose round trip is due.
+// The queue may be the start of a brownout, which critical flows are about to leave for the lowest cost.
+func (p *Planner) avoidLowestCost(group *Group, plan *Plan) {
+	best := plan.Targets[0]
+	if slices.ContainsFunc(group.listAlternatives(), func(path PathState) bool {
+		return path.Liveness <= LivenessSuspect && path.Path.Remote != best.Path.Remote && path.IsPermittedBy(group.Policy) &&
+			path.Estimate.QueueDelayMs <= best.Estimate.QueueDelayMs+congestionDelayMs/2 && new(p.Evaluate(&path, group.Policy)).isComparableTo(&best)
+	}) {
+		plan.Targets = slices.DeleteFunc(plan.Targets, func(c Candidate) bool { return c.Path.Remote == best.Path.Remote })
 	}
 }
 
