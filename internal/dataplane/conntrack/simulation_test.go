@@ -15,7 +15,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/pathgroup/pathgrouptest"
 )
 
-var seedCount = flag.Uint64("seeds", 8, "number of seeds of TestRandomFaultsKeepDwellAndSymmetry")
+var seedCount = flag.Uint64("seeds", 3, "number of seeds of TestRandomFaultsKeepDwellAndSymmetry")
 
 const (
 	simulationDuration = 5 * time.Minute

@@ -190,6 +190,27 @@ func TestGrowingFlowSplitsOffAndMovesAlone(t *testing.T) {
 	}
 }
 
+func TestSplitReachesAGatewayThatHasNotSeenTheConnectionSinceItsReboot(t *testing.T) {
+	m := newTestMesh(t, 1)
+	m.client.openFlow(m.server, tcpTuple)
+	parent := m.client.findRoute(tcpTuple)
+	for range 10 {
+		parent.CountFlow()
+	}
+	m.Run(500 * time.Millisecond)
+	m.server.stop(true)
+	if !m.client.Table.SplitConnection(m.Now, parent.Handle, newKey(mesh.DefaultSegment, tcpTuple), 0) {
+		t.Fatal("the split was refused")
+	}
+	m.server.Start()
+	m.Run(time.Second)
+	if local, remote := m.client.findRoute(tcpTuple), m.server.findRoute(tcpTuple.Reverse()); local.Label == parent.Label || remote == nil ||
+		remote.Label != local.Label {
+		t.Errorf("the ends have the routes %+v and %+v, expected the child at both", local, remote)
+	}
+	m.server.expectDelivery(m.client, tcpTuple.Reverse(), flagACK)
+}
+
 func TestTornSlotCountsAsLostState(t *testing.T) {
 	m := newTestMesh(t, 1)
 	m.client.openFlow(m.server, udpTuple)

@@ -55,6 +55,7 @@ func openStore(memory mesh.RuntimeMemory) (s *store, contents []slotContent) {
 	if last, ok := decodeSlot(s.getSlot(journalSlot)); ok && last.handle.getSlot() < slotCount {
 		*s.getSlot(last.handle.getSlot()) = *s.getSlot(journalSlot)
 	}
+	contents = make([]slotContent, 0, slotCount)
 	for index := slotCount - 1; index > journalSlot; index-- {
 		if content, ok := decodeSlot(s.getSlot(index)); ok && content.site != 0 && content.handle.getSlot() == index {
 			contents = append(contents, content)

@@ -192,6 +192,23 @@ func TestMemberSplitsOffWithItsPathAndDwellTime(t *testing.T) {
 	f.expectPath(2, paths[2])
 }
 
+func TestLateSplitDoesNotTakeAFlowBackToItsOldPath(t *testing.T) {
+	f := newFixture(t)
+	parent, delay := f.openFlow(), f.Delay
+	member := f.addMember(parent, 2)
+	f.Run(time.Second)
+	f.owner.Table.SplitMember(f.Now, member)
+	f.Delay = time.Second
+	f.owner.Table.Advance(f.Now)
+	f.Delay, f.IsDropped = delay, dropAll
+	f.expectMove(parent, mesh.ReasonLowerCost, paths[1], nil)
+	f.remote.Table.Directory().ObservePacket(paths[1].Reverse(f.owner.Site), &wire.FlowHeader{Label: parent.Label, Epoch: parent.Epoch}, nil)
+	if f.Run(2 * time.Second); len(listGroups(f.remote)) != 2 {
+		t.Fatal("the split has not arrived")
+	}
+	f.expectPath(2, paths[1])
+}
+
 func TestBothEndsAgreeAfterLossReorderingAndALongPartition(t *testing.T) {
 	f := newFixture(t)
 	f.LossRate, f.Jitter = 0.3, 300*time.Millisecond
