@@ -30,11 +30,22 @@ type cleartextCapture struct {
 	socket *os.File
 
 	mutex             sync.Mutex
-	secrets, controls map[string]int // frames by description
+	secrets, controls map[markedPacket]bool
+}
+
+// markedPacket is the text behind a marker, with the destination and the protocol of the outermost IP header.
+type markedPacket struct {
+	description string
+	destination netip.Addr
+	protocol    uint8
+}
+
+func (p markedPacket) String() string {
+	return fmt.Sprintf("%s, in a packet of protocol %d to %v", p.description, p.protocol, p.destination)
 }
 
 func startCleartextCapture(underlay *namespace) *cleartextCapture {
-	c := &cleartextCapture{secrets: map[string]int{}, controls: map[string]int{}}
+	c := &cleartextCapture{secrets: map[markedPacket]bool{}, controls: map[markedPacket]bool{}}
 	underlay.runInside(func() error {
 		const allProtocols = unix.ETH_P_ALL << 8 // in network byte order on a little-endian machine; the controls would reveal another
 		descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, allProtocols)
@@ -63,19 +74,23 @@ func startCleartextCapture(underlay *namespace) *cleartextCapture {
 func (c *cleartextCapture) recordFrame(frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for marker, counts := range map[string]map[string]int{secretMarker: c.secrets, controlMarker: c.controls} {
+	for marker, packets := range map[string]map[markedPacket]bool{secretMarker: c.secrets, controlMarker: c.controls} {
 		if headers, payload, isMarked := bytes.Cut(frame, []byte(marker)); isMarked {
 			description, _, _ := bytes.Cut(payload, []byte(markerEnd))
-			counts[fmt.Sprintf("%s, behind %d bytes of headers", description, len(headers))]++
+			packet := markedPacket{string(description), netip.AddrFrom4([4]byte(headers[16:])), headers[9]}
+			if headers[0]>>4 == 6 {
+				packet.destination, packet.protocol = netip.AddrFrom16([16]byte(headers[24:])), headers[6]
+			}
+			packets[packet] = true
 		}
 	}
 }
 
-// takeDescriptions returns those of the marked frames since the last call.
-func (c *cleartextCapture) takeDescriptions() (secrets, controls []string) {
+// takePackets returns the distinct marked packets since the last call.
+func (c *cleartextCapture) takePackets() (secrets, controls []markedPacket) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	secrets, controls = slices.Sorted(maps.Keys(c.secrets)), slices.Sorted(maps.Keys(c.controls))
+	secrets, controls = slices.Collect(maps.Keys(c.secrets)), slices.Collect(maps.Keys(c.controls))
 	clear(c.secrets)
 	clear(c.controls)
 	return secrets, controls

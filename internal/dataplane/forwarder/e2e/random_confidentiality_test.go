@@ -124,7 +124,7 @@ func (r *faultRun) checkCaptureWorks() {
 		sender := newMarkedSender(r.client.gateway, controlMarker, "gateway", source, []netip.Addr{netip.MustParseAddr(destination)})
 		waitUntil(r.tb, "the capture of a packet to "+destination, func() bool {
 			sender.sendRound(0)
-			return slices.ContainsFunc(r.checkNoSecrets(), func(description string) bool { return strings.Contains(description, destination) })
+			return slices.ContainsFunc(r.checkNoSecrets(), func(packet markedPacket) bool { return packet.destination.String() == destination })
 		})
 	}
 	if dropCount, err := r.capture.countDrops(); dropCount > 0 || err != nil {
@@ -132,15 +132,21 @@ func (r *faultRun) checkCaptureWorks() {
 	}
 }
 
-// checkNoSecrets returns the descriptions of the control packets since its last call.
-func (r *faultRun) checkNoSecrets() []string {
+// checkNoSecrets returns the control packets since its last call.
+func (r *faultRun) checkNoSecrets() []markedPacket {
 	r.tb.Helper()
-	secrets, controls := r.capture.takeDescriptions()
-	if len(secrets) > 0 {
-		r.tb.Fatalf("seed %d: cleartext reached the underlay:\n%s\nafter these steps:\n%s",
-			*cleartextSeed, strings.Join(secrets, "\n"), strings.Join(r.log, "\n"))
+	secrets, controls := r.capture.takePackets()
+	if secrets = slices.DeleteFunc(secrets, isErrorForHubUplink); len(secrets) > 0 {
+		r.tb.Fatalf("seed %d: cleartext reached the underlay: %q\nafter these steps:\n%s", *cleartextSeed, secrets, strings.Join(r.log, "\n"))
 	}
 	return controls
+}
+
+// isErrorForHubUplink reports whether packet is an ICMP error that the hub sends to the Internet, as the guide says it does.
+// With a default route, the hub may send into the mesh from an uplink's address. If it then loses that address, the error follows its default route.
+func isErrorForHubUplink(packet markedPacket) bool {
+	isICMP := packet.protocol == syscall.IPPROTO_ICMP || packet.protocol == syscall.IPPROTO_ICMPV6
+	return isICMP && !packet.destination.IsPrivate() && strings.HasPrefix(packet.description, "any address of site 1 ")
 }
 
 func (r *faultRun) recordStep(site *testSite, format string, arguments ...any) {
