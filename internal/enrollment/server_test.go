@@ -29,8 +29,10 @@ type testHub struct {
 	sent      [][]byte
 }
 
-func newTestHub(t testing.TB) *testHub {
-	h := &testHub{t: t, now: mesh.Time(time.Hour), active: configtest.New(t, 20), source: netip.MustParseAddrPort("127.0.0.1:7470")}
+func newTestHub(t testing.TB) *testHub { return newTestHubWithSites(t, 10) }
+
+func newTestHubWithSites(t testing.TB, siteCount int) *testHub {
+	h := &testHub{t: t, now: mesh.Time(time.Hour), active: configtest.New(t, siteCount), source: netip.MustParseAddrPort("127.0.0.1:7470")}
 	h.Server = NewServer(Options{
 		Site: 1, Key: configtest.SiteKey(1), Plane: h, Sender: h, Executor: h, Logger: slog.New(slog.DiscardHandler),
 		ReadWallClock: func() time.Time { return convertTime(h.now) },
@@ -162,6 +164,29 @@ func TestVersionIsSentOnlyAfterTheCommitAndWithinTheRate(t *testing.T) {
 	if answers := h.exchangePacket(packet); len(answers) > 0 {
 		t.Errorf("%d answers to a request from another endpoint, expected none", len(answers))
 	}
+}
+
+func TestDownloadsAreServedInOrderAndWithinTheirLimit(t *testing.T) {
+	h := newTestHubWithSites(t, 6+maxDownloadCount)
+	var machines []machine
+	for index := range maxDownloadCount + 1 {
+		h.now, h.source = h.now.Add(time.Second/maxHandshakeRate), netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, 0, byte(index)}), 7470)
+		machines = append(machines, h.newMachine(uint64(index), mesh.SiteID(6+index), tokenKey))
+		h.expectStatus(machines[index], StatusPending)
+	}
+	for range 2 {
+		h.runFor(submitInterval + scanInterval)
+		h.commitEdit()
+	}
+	h.runFor(time.Second)
+	last, lastSource := machines[maxDownloadCount], h.source
+	h.expectStatus(last, StatusPending)
+	h.source = netip.MustParseAddrPort("127.1.0.0:7470")
+	h.expectStatus(machines[0], StatusEnrolled)
+	h.exchangePacket(machines[0].SealRequest(Request{}))
+	h.runFor(scanInterval)
+	h.source = lastSource
+	h.expectStatus(last, StatusEnrolled)
 }
 
 func TestRefusedEditIsSplitUntilItsCauseIsAlone(t *testing.T) {

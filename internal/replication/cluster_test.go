@@ -250,8 +250,12 @@ func (n *node) restoreGroup(allowMissing bool) error {
 	return n.restoreWithOptions(replication.RestoreOptions{AllowMissing: allowMissing})
 }
 
+func (c *cluster) readWallClock() time.Time {
+	return time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(c.now))
+}
+
 func (n *node) restoreWithOptions(options replication.RestoreOptions) error {
-	options.Date = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.cluster.now))
+	options.Date = n.cluster.readWallClock()
 	return awaitResult(n, 20*time.Second, func(now mesh.Time, onResult func(mesh.Time, error)) {
 		n.plane.Restore(now, options, onResult)
 	})

@@ -63,7 +63,8 @@ func (n *node) startProcess() (err error) {
 	p := &process{Memory: n.disk, node: n, probeTimes: map[mesh.SiteID]mesh.Time{}}
 	p.plane, err = replication.New(c.now, replication.Options{
 		Site: n.site, Key: n.key, Genesis: n.genesis, Storage: p, Executor: p, Network: p, Peers: p, IsNewMesh: !c.isFoundingPeriodOver,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.newLogger(),
+		ReadWallClock: c.readWallClock,
+		Random:        rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.newLogger(),
 		OnApply:       func(mesh.Time, *config.Config) { n.checkVersionOrder() },
 		OnStateChange: func(mesh.Time, replication.State) { n.checkVersionOrder() },
 	})
