@@ -136,7 +136,7 @@ and `gateway/shard` route `ProtocolPathGroup`, `HandlePeerRestart` and `HandlePe
 - Keep `destination.go`'s rule for replies to a site that has left its service: clear the connection's mirror, so that it joins a group with `FormerSite` 0. `conntrack` has no call for that yet.
 - The daemon opens `groups` and `connections` with `mappedfile.Open`, with the mesh, the site and `MemoryFormat` as the format. If only one is restored, it deletes both. `HasLostState` is true unless they are, or the mesh is new.
   The cookie key derives from the site's. It calls `OpenLAN` when the gateway has caught up, and `Expire` each second.
-- `history` and the metrics get the forwarder's flows from `Group.FlowCount`, not from events. Listing single connections needs a scan, which `conntrack` lacks.
+- `history` and the metrics get the forwarder's flows from `Group.FlowCount`, not from events. Listings and dry runs add `ScanConnections` to the members.
 
 **4. The adapter for release 0.3** (one new package, cut from `flow/{peer,send,ack,receive,tombstone,poll}.go` and `wire/flow.go`). It sits between the table and the transport for sessions of wire version 3.
 - Outbound, a group with its members becomes bindings, and a move is a binding without an offer. A connection becomes a member when it first has a group to such a peer. Packets go without a header.

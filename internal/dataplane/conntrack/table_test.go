@@ -252,3 +252,27 @@ func TestConcurrentWorkersKeepTheCountsExact(t *testing.T) {
 		t.Errorf("none of %d connections has expired", count)
 	}
 }
+
+func TestScanReturnsEachConnectionOnceWhileTheTableGrows(t *testing.T) {
+	const initialCount = 5000
+	m := newTestMesh(t, 1)
+	table := NewTable(m.Now, Options{Site: 3, Groups: m.client.Table.Directory(), Memory: new(mesh.HeapMemory), Capacity: minCapacity})
+	getKey := func(number int) mesh.ConnectionKey { return newKey(mesh.DefaultSegment, newNumberedTuple(2, number)) }
+	for number := range initialCount {
+		table.ImportConnection(m.Now, getKey(number), mesh.InitiatorLocal, 4)
+	}
+	infos, cursor := table.ScanConnections(0, nil)
+	for number := initialCount; cursor != 0; number++ {
+		table.ImportConnection(m.Now, getKey(number), mesh.InitiatorLocal, 4)
+		infos, cursor = table.ScanConnections(cursor, infos)
+	}
+	countByKey := make(map[mesh.ConnectionKey]int)
+	for _, info := range infos {
+		countByKey[info.Key]++
+	}
+	for number := range initialCount {
+		if count := countByKey[getKey(number)]; count != 1 {
+			t.Fatalf("connection %d was returned %d times, expected once", number, count)
+		}
+	}
+}
