@@ -53,7 +53,10 @@ type byteMeter struct {
 // ReadSentBytes returns the bytes of the non-critical flows that the site has sent on path.
 // It counts the time since the previous call at the present rates.
 func (p *Plane) ReadSentBytes(now time.Duration, path mesh.Path) mesh.SentBytes {
-	s := p.streams[path]
+	s := p.lastReadStream
+	if s == nil || s.path != path {
+		s = p.streams[path]
+	}
 	if s == nil {
 		return mesh.SentBytes{}
 	}

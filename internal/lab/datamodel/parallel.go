@@ -42,7 +42,7 @@ func (p *Plane) prepareWorker(index int) *drawWorker {
 	if index == len(p.workers) {
 		options := p.options
 		options.Random = rand.New(rand.NewPCG(p.options.Random.Uint64(), p.options.Random.Uint64()))
-		transmitter := underlay.NewTransmitter(options.Environment.Network)
+		transmitter := underlay.NewUncountedTransmitter(options.Environment.Network)
 		p.workers = append(p.workers, &drawWorker{plane: Plane{options: options}, transmitter: transmitter})
 	}
 	worker := p.workers[index]

@@ -96,6 +96,9 @@ func (p *Plane) activateStream(s *stream) {
 func (p *Plane) drawDueStreams(now time.Duration, streams []activeStream, transmitter *underlay.Transmitter) {
 	endTime := now + p.options.StepInterval
 	for index := range streams {
+		if index%prefetchBatchSize == 0 {
+			p.prefetchDueStreams(endTime, streams[index:min(index+prefetchBatchSize, len(streams))])
+		}
 		active := &streams[index]
 		if active.nextSendTime < endTime {
 			active.stream.inbound.countArrivals(now, active.stream.isOtherClass())

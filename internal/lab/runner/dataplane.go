@@ -195,7 +195,7 @@ func (d *modelledDataPlane) start() {
 
 func (d *modelledDataPlane) runSteps(sites []*site) error {
 	c := d.cluster
-	transmitter := underlay.NewTransmitter(d.environment.Network)
+	transmitter := underlay.NewUncountedTransmitter(d.environment.Network)
 	var minPause time.Duration
 	for dueIndex := 0; ; {
 		dueTime := time.Duration(dueIndex) * dataStepInterval

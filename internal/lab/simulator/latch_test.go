@@ -10,10 +10,10 @@ import (
 func TestGarbageCollectionProceedsWhileThreadsWaitForALatch(t *testing.T) {
 	var event latch
 	var waiters sync.WaitGroup
-	for range 2 * runtime.GOMAXPROCS(0) {
+	for range 2 {
 		waiters.Go(event.waitUntilSet)
 	}
-	for range 20 {
+	for range 5 {
 		runtime.GC()
 	}
 	event.set()

@@ -21,7 +21,7 @@ type task interface {
 // worker is the state of one thread. The coordinator accesses it between windows.
 type worker struct {
 	transmitter *underlay.Transmitter
-	// dataTransmitter draws data packets. Its byte counts are not used, because flows are load already.
+	// dataTransmitter draws data packets.
 	dataTransmitter *underlay.Transmitter
 	datagrams       [readBatchSize]mesh.Datagram // scratch space for thread.readPackets
 	flowLoads       []shaping.FlowLoad           // since the last linkStepper.collectLoad
@@ -54,7 +54,7 @@ func newWorkerPool(workerCount int, network *underlay.Network) *workerPool {
 	pool := &workerPool{nextBatch: first}
 	for range workerCount {
 		pool.workers = append(pool.workers, &worker{
-			transmitter: underlay.NewTransmitter(network), dataTransmitter: underlay.NewTransmitter(network),
+			transmitter: underlay.NewTransmitter(network), dataTransmitter: underlay.NewUncountedTransmitter(network),
 		})
 	}
 	for _, worker := range pool.workers[1:] {

@@ -13,6 +13,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/mesh/prefetch"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -97,6 +98,14 @@ func (n *Network) TrunkLinks(trunkIndex int) (out, in LinkID) {
 func (n *Network) UplinkLinks(uplink scenario.UplinkID) (out, in LinkID) {
 	out = n.firstUplinkLink + LinkID(2*getUplinkNumber(uplink))
 	return out, out + 1
+}
+
+// PrefetchUplink prefetches the state of the direction out of an uplink.
+func (n *Network) PrefetchUplink(site mesh.SiteID, index mesh.UplinkIndex) {
+	uplink := scenario.UplinkID{Site: site, Index: index}
+	out, _ := n.UplinkLinks(uplink)
+	prefetch.Value(&n.links[out])
+	prefetch.Value(&n.uplinkTrunks[getUplinkNumber(uplink)])
 }
 
 // AppendPathLinks appends the links that a packet from source crosses on path.

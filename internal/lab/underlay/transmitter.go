@@ -34,6 +34,9 @@ func NewTransmitter(network *Network) *Transmitter {
 	return &Transmitter{network: network, byteCounts: make([]uint32, network.LinkCount())}
 }
 
+// NewUncountedTransmitter returns a Transmitter for packets that are load already, and so counts no bytes.
+func NewUncountedTransmitter(network *Network) *Transmitter { return &Transmitter{network: network} }
+
 // Transmit draws the loss and delay of a UDP datagram with payloadSize bytes.
 func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int) Transmission {
 	return t.TransmitThrough(CurrentQueues, random, tunnel, payloadSize)
@@ -84,6 +87,9 @@ func (t *Transmitter) DrainBytes(counts []LinkBytes) []LinkBytes {
 }
 
 func (t *Transmitter) countPacket(id LinkID, payloadSize int) {
+	if t.byteCounts == nil {
+		return
+	}
 	if t.byteCounts[id] == 0 {
 		t.usedLinks = append(t.usedLinks, id)
 	}
