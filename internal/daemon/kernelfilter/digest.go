@@ -15,9 +15,12 @@ import (
 // An error is a part of that report, so a deleted table has another digest too.
 type digest [sha256.Size]byte
 
-// digestTable covers the flags, the chains and the elements of the sets.
-func digestTable(conn *nftables.Conn, table *nftables.Table) digest {
-	hasher := sha256.New()
+// maxDigestedPrefixCount limits the sets that are read back, because the time of a dump grows with the square of their size: 5 s for 100,000.
+const maxDigestedPrefixCount = 4096
+
+// digestTable covers the flags and the chains of ownTable. It covers the elements of the sets too, unless spec is large.
+func digestTable(conn *nftables.Conn, spec Spec) digest {
+	table, hasher := ownTable, sha256.New()
 	installed, err := conn.ListTableOfFamily(table.Name, table.Family)
 	if fmt.Fprintln(hasher, err); err == nil {
 		fmt.Fprintln(hasher, installed.Flags)
@@ -29,9 +32,15 @@ func digestTable(conn *nftables.Conn, table *nftables.Table) digest {
 			hashChain(conn, hasher, chain)
 		}
 	}
+	if len(spec.Classes)+len(spec.SharedEndpoints) > maxDigestedPrefixCount {
+		return digest(hasher.Sum(nil))
+	}
 	sets, err := conn.GetSets(table)
 	fmt.Fprintln(hasher, err)
 	for _, set := range sets {
+		if set.HasTimeout { // Packets change it.
+			continue
+		}
 		elements, err := conn.GetSetElements(set)
 		fmt.Fprintln(hasher, set.Name, err)
 		slices.SortFunc(elements, func(a, b nftables.SetElement) int { return bytes.Compare(a.Key, b.Key) })

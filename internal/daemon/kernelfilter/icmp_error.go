@@ -24,14 +24,14 @@ func (f *family) matchQuotedDestination(prefix netip.Prefix) clause {
 
 // addErrorRules keeps the host's ICMP errors that quote the mesh's payload off the uplinks, whatever their addresses:
 // those about a packet from the mesh, those for a LAN host, and those that quote a packet to another site.
-func (b *rulesetBuilder) addErrorRules(f *family, egress *nftables.Chain, to destinations) {
+func (b *rulesetBuilder) addErrorRules(f *family, egress *nftables.Chain, to destinations, classes []boundary[Class]) {
 	chain := b.addRegularChain(f, "errors")
 	for _, messageType := range f.icmpErrorTypes {
 		b.addRule(egress, f.matchICMPType(messageType), clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
 	}
 	for _, toRemote := range []clause{to.shared, to.defaultRoute} {
 		if toRemote != nil { // An anonymous set must be used by exactly one rule.
-			b.addRule(chain, toRemote, b.matchQuotedMembers(f, newMembers(b.spec.OwnPrefixes)), discardPacket)
+			b.addRule(chain, toRemote, b.matchQuotedRanges(f, listBoundaries(newMembers(b.spec.OwnPrefixes), f.addressSize)), discardPacket)
 		}
 	}
 	resumeEgress := clause{&expr.Verdict{Kind: expr.VerdictReturn}}
@@ -41,28 +41,15 @@ func (b *rulesetBuilder) addErrorRules(f *family, egress *nftables.Chain, to des
 	b.addRule(chain, to.local, discardPacket)
 	// The mesh's exit to the Internet needs its errors for path MTU discovery.
 	b.addRule(chain, f.matchAddress(f.destinationOffset, b.addSet(f, "exit", newMembers(b.spec.ExitPrefixes))), resumeEgress)
-	b.addRule(chain, b.matchQuotedRemote(f), discardPacket)
+	isRemote := func(class Class) bool { return class != ClassUnrestricted && class != ClassLocal }
+	b.addRule(chain, b.matchQuotedRanges(f, selectBoundaries(classes, isRemote)), discardPacket)
 }
 
-// matchQuotedRemote matches an error about a packet to another site.
-func (b *rulesetBuilder) matchQuotedRemote(f *family) clause {
-	members := make(map[netip.Prefix]bool, len(b.spec.Classes))
-	for prefix, class := range b.spec.Classes {
-		members[prefix] = class == ClassExclusive || class == ClassShared || class == ClassDefault
-	}
-	for _, prefixes := range b.spec.Exceptions {
-		for _, prefix := range prefixes {
-			members[prefix] = false
-		}
-	}
-	return b.matchQuotedMembers(f, members)
-}
-
-// matchQuotedMembers uses an anonymous set, so that nft can load the saved rule. It returns nil if the set would be empty.
-func (b *rulesetBuilder) matchQuotedMembers(f *family, members map[netip.Prefix]bool) clause {
+// matchQuotedRanges uses an anonymous set, so that nft can load the saved rule. It returns nil if the set would be empty.
+func (b *rulesetBuilder) matchQuotedRanges(f *family, boundaries []boundary[bool]) clause {
 	keyType := nftables.TypeInteger
 	keyType.Bytes = uint32(f.addressSize)
-	set := b.addIntervals(f, &nftables.Set{Anonymous: true, Constant: true, KeyType: keyType}, members)
+	set := b.addIntervals(&nftables.Set{Anonymous: true, Constant: true, KeyType: keyType}, boundaries)
 	if set == nil {
 		return nil
 	}

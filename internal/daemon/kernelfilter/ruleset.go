@@ -94,9 +94,11 @@ func (f *family) matchAddress(offset int, set *nftables.Set) clause {
 	if set == nil {
 		return nil
 	}
-	return append(f.matchVersion(),
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: uint32(offset), Len: uint32(f.addressSize)},
-		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
+	return append(f.matchVersion(), f.loadAddress(offset), &expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
+}
+
+func (f *family) loadAddress(offset int) expr.Any {
+	return &expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: uint32(offset), Len: uint32(f.addressSize)}
 }
 
 func (f *family) matchICMPType(messageType byte) clause {
@@ -146,24 +148,25 @@ func addRuleset(conn *nftables.Conn, table *nftables.Table, spec Spec) {
 func (b *rulesetBuilder) hasCounters() bool { return b.table == ownTable }
 
 // destinations holds the matches of one family for each Class. A match is nil if the class has no address.
-type destinations struct{ local, exclusive, shared, defaultRoute clause }
+type destinations struct {
+	local, exclusive, shared, defaultRoute clause
+	localSet, sharedSet                    *nftables.Set
+}
 
 func (d destinations) listAll() []clause {
 	return []clause{d.local, d.exclusive, d.shared, d.defaultRoute}
 }
 
 func (b *rulesetBuilder) addFamily(f *family) {
-	matchClass := func(name string, class Class) clause {
-		members := make(map[netip.Prefix]bool, len(b.spec.Classes))
-		for prefix, other := range b.spec.Classes {
-			members[prefix] = other == class
-		}
-		return f.matchAddress(f.destinationOffset, b.addSet(f, name, members))
+	classes := listBoundaries(b.spec.Classes, f.addressSize)
+	addClassSet := func(name string, class Class) *nftables.Set {
+		set := &nftables.Set{Name: name + "_" + f.name, KeyType: f.addressType}
+		return b.addIntervals(set, selectBoundaries(classes, func(other Class) bool { return other == class }))
 	}
-	to := destinations{
-		local: matchClass("local", ClassLocal), exclusive: matchClass("exclusive", ClassExclusive),
-		shared: matchClass("shared", ClassShared), defaultRoute: matchClass("default", ClassDefault),
-	}
+	to := destinations{localSet: addClassSet("local", ClassLocal), sharedSet: addClassSet("shared", ClassShared)}
+	to.local, to.shared = f.matchAddress(f.destinationOffset, to.localSet), f.matchAddress(f.destinationOffset, to.sharedSet)
+	to.exclusive = f.matchAddress(f.destinationOffset, addClassSet("exclusive", ClassExclusive))
+	to.defaultRoute = f.matchAddress(f.destinationOffset, addClassSet("default", ClassDefault))
 	fromOwn := f.matchAddress(f.sourceOffset, b.addSet(f, "own", newMembers(b.spec.OwnPrefixes)))
 	if fromOwn == nil && !slices.ContainsFunc(to.listAll(), func(match clause) bool { return match != nil }) {
 		return
@@ -181,6 +184,8 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	for _, toGuarded := range to.listAll() {
 		b.addRule(forward, toGuarded, discardForwarded)
 	}
+	b.addRule(egress, to.exclusive, discardPacket)
+	b.addErrorRules(f, egress, to, classes)
 	b.addUplinkRules(f, egress, to, fromOwn)
 }
 
@@ -217,13 +222,11 @@ func (b *rulesetBuilder) addCleartextRules(f *family, chains ...*nftables.Chain)
 	}
 }
 
-// addUplinkRules judges the host's own packets that leave by an uplink.
+// addUplinkRules judges the host's other packets that leave by an uplink.
 func (b *rulesetBuilder) addUplinkRules(f *family, egress *nftables.Chain, to destinations, fromOwn clause) {
-	b.addRule(egress, to.exclusive, discardPacket)
 	for _, port := range b.spec.TunnelPorts {
 		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
 	}
-	b.addErrorRules(f, egress, to)
 	for _, messageType := range f.neighborDiscoveryTypes {
 		b.addRule(egress, f.matchICMPType(messageType), acceptPacket)
 	}
@@ -312,13 +315,13 @@ func newMembers(prefixes []netip.Prefix) map[netip.Prefix]bool {
 
 // addSet returns the set of the addresses of family f whose longest match in members is true, or nil if there is none.
 func (b *rulesetBuilder) addSet(f *family, name string, members map[netip.Prefix]bool) *nftables.Set {
-	return b.addIntervals(f, &nftables.Set{Name: name + "_" + f.name, KeyType: f.addressType}, members)
+	return b.addIntervals(&nftables.Set{Name: name + "_" + f.name, KeyType: f.addressType}, listBoundaries(members, f.addressSize))
 }
 
-// addIntervals is addSet for a set whose name and type are given.
-func (b *rulesetBuilder) addIntervals(f *family, set *nftables.Set, members map[netip.Prefix]bool) *nftables.Set {
+// addIntervals is addSet for a set whose name, type and ranges are given.
+func (b *rulesetBuilder) addIntervals(set *nftables.Set, boundaries []boundary[bool]) *nftables.Set {
 	var elements []nftables.SetElement
-	for _, entry := range listBoundaries(members, f.addressSize) {
+	for _, entry := range boundaries {
 		elements = append(elements, nftables.SetElement{Key: entry.address.AsSlice(), IntervalEnd: !entry.value})
 	}
 	if len(elements) == 0 {

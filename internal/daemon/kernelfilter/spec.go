@@ -110,3 +110,15 @@ func listBoundaries[Value comparable](values map[netip.Prefix]Value, addressSize
 	closePrefixesBefore(netip.Addr{})
 	return boundaries
 }
+
+// selectBoundaries returns the boundaries of the ranges whose value isSelected accepts. It must not accept the zero value.
+func selectBoundaries[Value comparable](boundaries []boundary[Value], isSelected func(Value) bool) (selected []boundary[bool]) {
+	isInside := false
+	for _, entry := range boundaries {
+		if isSelected(entry.value) != isInside {
+			isInside = !isInside
+			selected = append(selected, boundary[bool]{entry.address, isInside})
+		}
+	}
+	return selected
+}

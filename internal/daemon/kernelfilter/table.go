@@ -58,7 +58,7 @@ func (t *Table) install(conn *nftables.Conn, spec Spec) error {
 		return nil
 	}
 	t.monitor.followFirewalls(conn)
-	if isSameSpec && digestTable(conn, ownTable) == t.content {
+	if isSameSpec && digestTable(conn, spec) == t.content {
 		t.generation = current.ID
 		return nil
 	}
@@ -70,7 +70,7 @@ func (t *Table) install(conn *nftables.Conn, spec Spec) error {
 	t.spec, t.generation = spec, current.ID+1
 	t.monitor.resetCounts()
 	// After a concurrent change the digest may not be that of spec. Its notification then causes another installation.
-	content := digestTable(conn, ownTable)
+	content := digestTable(conn, spec)
 	if later, err := conn.GetGen(); err == nil && later.ID == t.generation {
 		t.content = content
 	}

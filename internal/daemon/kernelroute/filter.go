@@ -1,6 +1,7 @@
 package kernelroute
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -37,9 +38,13 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 		spec.UplinkAddresses = append(spec.UplinkAddresses, newHostPrefix(address))
 	}
 	spec.UplinkAddresses = config.SortPrefixes(spec.UplinkAddresses)
+	// Only routing must tell a remote prefix from the address space around it, unless it is a hole in a cleartext route.
+	space, cleartext := newPrefixSet(g.Inventory.AddressSpace), slices.Concat(slices.Collect(maps.Values(host.cleartextPrefixes))...)
 	for table, prefixes := range g.groupRemotePrefixes() {
 		for _, prefix := range prefixes {
-			spec.Classes[prefix] = classByTable[table]
+			if table != exclusiveTable || !space.hasSpecificCover(prefix) || slices.ContainsFunc(cleartext, prefix.Overlaps) {
+				spec.Classes[prefix] = classByTable[table]
+			}
 		}
 	}
 	for name, prefixes := range host.cleartextPrefixes {

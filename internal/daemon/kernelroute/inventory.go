@@ -71,9 +71,7 @@ func (v Inventory) selectRemotePrefixes(active *config.Config, previous Inventor
 		}
 		return true
 	}
-	// The mesh can reach the uplinks' addresses at a site with a default route. The filter passes replies
-	// from those to the address space, as for SSH from a carrier's network, so it must know every remote prefix.
-	if len(v.AddressSpace) == 0 || slices.ContainsFunc(v.listOwnPrefixes(), config.IsDefaultRoute) {
+	if len(v.AddressSpace) == 0 {
 		active.Routes()(addRoute)
 		return remote
 	}

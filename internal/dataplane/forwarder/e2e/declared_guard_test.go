@@ -143,6 +143,23 @@ func TestHostsUnderlayTrafficWorksWithinTheAddressSpace(t *testing.T) {
 	m.checkNoCleartext("for other packets to those addresses")
 }
 
+func TestHubsRepliesFromAnUplinksAddressStayInTheMesh(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	hub, hubAddresses := m.sites[1], []string{"198.19.1.2", "2001:db8:19:1::2"}
+	m.submitEdit(m.server, "site set site-1 prefixes=10.0.1.0/24,fd00:1::/64,0.0.0.0/0,::/0 --allow covered-endpoints")
+	m.waitForStatus(hub, "version 2")
+	m.waitForPings(m.client.host, hubAddresses...)
+	m.underlay.runScript("ip address add 10.223.0.2/32 dev lo; ip address add fd00:223::2/128 dev lo")
+	m.waitForPings(m.underlay, "-I 10.223.0.2 "+hubAddresses[0], "-I fd00:223::2 "+hubAddresses[1])
+	m.countCleartext()
+	hub.addForeignRules("-4 rule add iif lo table 100", "-6 rule add iif lo table 100")
+	for _, address := range hubAddresses {
+		m.client.host.tryScript("ping -n -c 3 -i 0.05 -W 0.1 %s", address)
+	}
+	m.checkNoCleartext("with a rule that diverts the replies")
+}
+
 func TestImportedSiteKeepsItsPresentServiceUntilItIsInstalled(t *testing.T) {
 	t.Parallel()
 	for name, lacksAddressSpace := range map[string]bool{"unguarded prefixes": false, "no address space": true} {
