@@ -56,6 +56,7 @@ func newAddressSpaceEditCommand(
 		list := &next.AddressSpace
 		if *isUnguarded {
 			list = &next.UnguardedPrefixes
+			e.allowed = append(e.allowed, config.HazardRemovedPrefixes) // The flag asks for exactly that.
 		}
 		*list = combine(*list, prefixes)
 		operations := config.AppendUpdate(nil, config.KindAddressSpace, "", current.AddressSpace(), next)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -28,6 +29,8 @@ const (
 	maxAddressSpaceCount = 1024
 	// maxUnguardedCount permits a few prefixes for each site of a large rollout.
 	maxUnguardedCount = 16384
+	// maxGuardedCount bounds the routes and set elements of a gateway. An exception splits a prefix into one for each bit that it is longer.
+	maxGuardedCount = 32768
 )
 
 // AddressSpaceSpec is the entry of KindAddressSpace.
@@ -76,7 +79,10 @@ func newAddressSpace(spec AddressSpaceSpec) (space addressSpace, _ error) {
 		return space, err
 	}
 	space.spec = AddressSpaceSpec{SortPrefixes(slices.Clone(spec.AddressSpace)), SortPrefixes(slices.Clone(spec.UnguardedPrefixes))}
-	space.guarded = SubtractPrefixes(spec.AddressSpace, spec.UnguardedPrefixes)
+	if space.guarded = subtractPrefixes(spec.AddressSpace, spec.UnguardedPrefixes, maxGuardedCount+1); len(space.guarded) > maxGuardedCount {
+		return space, yamlfile.Errorf("unguarded_prefixes",
+			"unguarded_prefixes splits the address_space into more than %d prefixes; list fewer and shorter ones", maxGuardedCount)
+	}
 	if len(spec.AddressSpace) > 0 {
 		space.declared = newPrefixTable(spec.AddressSpace)
 	}
@@ -87,11 +93,16 @@ func newAddressSpace(spec AddressSpaceSpec) (space addressSpace, _ error) {
 }
 
 // SubtractPrefixes returns disjoint prefixes, in ascending order, with the addresses of prefixes that excluded lacks.
-func SubtractPrefixes(prefixes, excluded []netip.Prefix) (remainder []netip.Prefix) {
+func SubtractPrefixes(prefixes, excluded []netip.Prefix) []netip.Prefix {
+	return subtractPrefixes(prefixes, excluded, math.MaxInt)
+}
+
+// subtractPrefixes returns only the first maxCount prefixes.
+func subtractPrefixes(prefixes, excluded []netip.Prefix, maxCount int) (remainder []netip.Prefix) {
 	table := newPrefixTable(excluded)
 	var addRemainder func(prefix netip.Prefix)
 	addRemainder = func(prefix netip.Prefix) {
-		if _, _, isExcluded := table.LookupPrefixLPM(prefix); isExcluded {
+		if _, _, isExcluded := table.LookupPrefixLPM(prefix); isExcluded || len(remainder) == maxCount {
 			return
 		}
 		for range table.Subnets(prefix) {

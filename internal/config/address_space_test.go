@@ -19,6 +19,11 @@ func newAddressSpaceUpdate(t *testing.T, changes ...string) config.Operation {
 
 func TestPrefixOutsideTheAddressSpaceIsRefused(t *testing.T) {
 	declared := configtest.Apply(t, configtest.New(t, 6), newAddressSpaceUpdate(t, "address_space=10.0.0.0/9,10.128.0.0/9,172.16.0.0/16"))
+	var scattered []string
+	for index := range 600 {
+		scattered = append(scattered, fmt.Sprintf("fd00:%x::1/128", index))
+	}
+	fragmentation := newAddressSpaceUpdate(t, "address_space=10.0.0.0/8,172.16.0.0/16,fd00::/8", "unguarded_prefixes="+strings.Join(scattered, ","))
 	for name, testCase := range map[string]struct {
 		base          *config.Config
 		operations    []config.Operation
@@ -31,6 +36,7 @@ func TestPrefixOutsideTheAddressSpaceIsRefused(t *testing.T) {
 		"service":          {declared, configtest.ParseOperations(t, "update service service-1 prefixes=172.16.0.0/12"), "172.16.0.0/12 of service"},
 		"reduction":        {declared, []config.Operation{newAddressSpaceUpdate(t, "address_space=172.16.0.0/16")}, "10.0.1.0/24 of site"},
 		"space of /0":      {declared, []config.Operation{newAddressSpaceUpdate(t, "address_space=0.0.0.0/0")}, "is a default route"},
+		"many parts":       {declared, []config.Operation{fragmentation}, "more than 32768 prefixes"},
 		"level 4": {
 			configtest.WithFeatureLevel(t, configtest.New(t, 6), 4), []config.Operation{newAddressSpaceUpdate(t)}, "needs feature level 5",
 		},
@@ -57,8 +63,8 @@ func TestAddressSpaceSurvivesASnapshotAndCanBeReverted(t *testing.T) {
 	if !reverted.HasSameInventory(genesis) {
 		t.Errorf("address space %v after the revert, expected none", reverted.AddressSpace())
 	}
-	if findings := hazard.Detect(declared, reverted); len(findings) != 2 || findings[0].Hazard != config.HazardRemovedPrefixes {
-		t.Errorf("hazards %v, expected removed-prefixes for both prefixes", findings)
+	if findings := hazard.Detect(declared, reverted); len(findings) != 3 || findings[0].Hazard != config.HazardRemovedPrefixes {
+		t.Errorf("hazards %v, expected removed-prefixes for each guarded prefix", findings)
 	}
 }
 

@@ -4,13 +4,12 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-// detectReducedAddressSpace reports the addresses that leave the address space. An unguarded prefix is the operator's explicit request.
+// detectReducedAddressSpace reports the addresses that leave the address space or become unguarded, as a rollback can make them.
 func (d *detector) detectReducedAddressSpace() {
-	previous, next := d.previous.AddressSpace(), d.next.AddressSpace()
-	if previous.Equal(next) {
+	if d.previous.AddressSpace().Equal(d.next.AddressSpace()) {
 		return
 	}
-	for _, prefix := range config.SubtractPrefixes(previous.AddressSpace, next.AddressSpace) {
-		d.report(config.HazardRemovedPrefixes, "%v would leave the address space, so packets for its unassigned addresses would be unencrypted", prefix)
+	for _, prefix := range config.SubtractPrefixes(d.previous.GuardedAddressSpace(), d.next.GuardedAddressSpace()) {
+		d.report(config.HazardRemovedPrefixes, "%v would no longer be guarded, so packets for its unassigned addresses would be unencrypted", prefix)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
 
@@ -31,6 +33,9 @@ func TestAddressSpaceLookups(t *testing.T) {
 		"summary through an uplink": {"update site site-2 prefixes=10.9.0.0/24", "route add 10.0.0.0/9 via 198.18.6.1", map[string]string{
 			"10.99.0.1" + fromLAN: "device", "10.9.0.1" + fromLAN: "device",
 		}},
+		"hub's summary": {"update site site-1 prefixes=172.16.0.0/12", "route add 172.17.0.0/24 via 10.0.6.9", map[string]string{
+			"172.17.0.1": "lan", "172.18.0.1": "device",
+		}},
 		"own summary": {"update site site-6 prefixes=10.0.0.0/8", "route add 10.64.0.0/10 via 10.0.6.9", map[string]string{
 			"10.99.0.1": "lan", "10.0.1.1": "device", "10.200.0.1": "none",
 		}},
@@ -47,6 +52,7 @@ func TestAddressSpaceLookups(t *testing.T) {
 			installer.SetConfig(active, false)
 			installer.Reconcile()
 			checkLookups(t, testCase.expectedByQuery)
+			checkFilterGuardsEveryPrefix(t, installer.result.Load())
 		})
 	}
 }
@@ -123,6 +129,21 @@ func TestLANRoutesAddNoRules(t *testing.T) {
 	}
 }
 
+// checkFilterGuardsEveryPrefix samples the first address of each route and of each part of the address space.
+func checkFilterGuardsEveryPrefix(t *testing.T, result *passResult) {
+	t.Helper()
+	classes, prefixes := result.filterSpec.Classes, slices.Clone(result.config.GuardedAddressSpace())
+	for prefix := range result.config.Routes() {
+		prefixes = append(prefixes, prefix)
+	}
+	classified := newPrefixSet(slices.Collect(maps.Keys(classes)))
+	for _, prefix := range prefixes {
+		if classes[classified.findCovering(newHostPrefix(prefix.Addr()))] == kernelfilter.ClassUnrestricted {
+			t.Fatalf("version %d: the filter does not restrict %v", result.config.Version, prefix)
+		}
+	}
+}
+
 func TestDeltasGiveTheStateOfAFullPass(t *testing.T) {
 	options, active := createHost(t), declareAddressSpace(t, configtest.New(t, 8), "unguarded_prefixes=10.0.0.0/20")
 	netnstest.RunCommands(t, "route add 10.0.16.0/21 via 10.0.6.9")
@@ -139,9 +160,9 @@ func TestDeltasGiveTheStateOfAFullPass(t *testing.T) {
 		if random.IntN(6) == 0 {
 			return netip.PrefixFrom(netip.MustParseAddr("198.18.6.0"), 16+random.IntN(9)).Masked()
 		}
-		return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(random.IntN(64))}), 18+random.IntN(8)).Masked()
+		return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(random.IntN(64))}), 15+random.IntN(11)).Masked()
 	}
-	for step := 0; step < 40; {
+	for step := 0; step < 25; {
 		edit := fmt.Sprintf("update site site-%d prefixes=%v,%v", 4+random.IntN(5), drawPrefix(), drawPrefix())
 		next, err := active.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, edit)})
 		if err != nil {
@@ -152,6 +173,7 @@ func TestDeltasGiveTheStateOfAFullPass(t *testing.T) {
 		installer.GuardVersion(active)
 		installer.followInput(context.Background())
 		afterDeltas := readState()
+		checkFilterGuardsEveryPrefix(t, installer.result.Load())
 		if installer.Reconcile(); !reflect.DeepEqual(afterDeltas, readState()) {
 			t.Fatalf("after %q the kernel has\n%s\nexpected\n%s", edit, afterDeltas, readState())
 		}

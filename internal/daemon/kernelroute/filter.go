@@ -40,6 +40,12 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 	spec.UplinkAddresses = config.SortPrefixes(spec.UplinkAddresses)
 	// Only routing must tell a remote prefix from the address space around it, unless it is a hole in a cleartext route.
 	space, cleartext := newPrefixSet(g.Inventory.AddressSpace), slices.Concat(slices.Collect(maps.Values(host.cleartextPrefixes))...)
+	own := newPrefixSet(spec.OwnPrefixes)
+	for _, prefix := range g.Inventory.AddressSpace { // also those that a remote prefix covers in the routing tables
+		if !own.hasSpecificCover(prefix) {
+			spec.Classes[prefix] = kernelfilter.ClassShared
+		}
+	}
 	for table, prefixes := range g.groupRemotePrefixes() {
 		for _, prefix := range prefixes {
 			if table != exclusiveTable || !space.hasSpecificCover(prefix) || slices.ContainsFunc(cleartext, prefix.Overlaps) {

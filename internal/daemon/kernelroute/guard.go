@@ -31,6 +31,8 @@ type Guard struct {
 	// LANInterfaces are the only ones, besides lo and the device, by which any packet may leave.
 	LANInterfaces []string  `json:"lan_interfaces,omitempty"`
 	LANSource     LANSource `json:"lan_source"`
+	// FormerUplinks are those of the earlier release, while LANSource is LANSourcePending.
+	FormerUplinks []string `json:"former_uplinks,omitempty"`
 	// Shared lists the remote prefixes that also contain addresses of the underlay. The address space is always treated like those.
 	Shared   []netip.Prefix `json:"shared"`
 	Local    []LocalPrefix  `json:"local"`
@@ -66,6 +68,9 @@ func newGuard(active *config.Config, inventory Inventory, endpoints []netip.Addr
 		Guard: &Guard{Format: guardFileFormat, Inventory: inventory, LANInterfaces: host.lanNames, LANSource: host.lanSource},
 		host:  host, own: newPrefixSet(inventory.listOwnPrefixes()),
 		discarded: newPrefixSet(inventory.listDiscardedPrefixes()), space: newPrefixSet(inventory.listSpacePrefixes()),
+	}
+	if host.lanSource == LANSourcePending {
+		b.FormerUplinks = host.formerUplinks
 	}
 	b.Underlay, _ = host.describeUnderlay(active, inventory)
 	b.addSharedPrefixes(slices.Concat(endpoints, host.listUplinkAddresses()))

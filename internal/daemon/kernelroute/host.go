@@ -110,6 +110,7 @@ type hostState struct {
 	lanNames []string
 	// boundLANNames holds the declared LANs that have the address of an uplink's port, and therefore count as uplinks.
 	boundLANNames []string
+	formerUplinks []string // set by migrateLANs
 }
 
 // newHostState takes the guard of the previous pass or process, or nil.

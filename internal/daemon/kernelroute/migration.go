@@ -34,6 +34,9 @@ func (h *hostState) migrateLANs(previous *Guard) ([]string, LANSource) {
 	case previous.LANSource == LANSourceMigration:
 		return previous.LANInterfaces, LANSourceMigration
 	}
+	if h.formerUplinks = previous.FormerUplinks; previous.LANSource == LANSourceEarlierRelease {
+		h.formerUplinks = previous.Underlay.Interfaces
+	}
 	isLAN := make(map[string]bool)
 	for _, name := range previous.LANInterfaces { // One that has no address now may be late at a boot.
 		link, _ := uplink.Binding{Interface: name}.SelectLink(h.links)
@@ -47,7 +50,7 @@ func (h *hostState) migrateLANs(previous *Guard) ([]string, LANSource) {
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(isLAN)), func(name string) bool {
 		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
-		wasUplink := previous.LANSource == LANSourceEarlierRelease && slices.Contains(previous.Underlay.Interfaces, name)
+		wasUplink := slices.Contains(h.formerUplinks, name)
 		return !isLAN[name] || wasUplink || h.cleartextPrefixes[name] != nil || exists && (link.IsLoopback || h.isBound(link))
 	})
 	if len(names) == 0 && len(h.cleartextPrefixes) == 0 && len(previous.Inventory.listOwnPrefixes()) > 0 {

@@ -65,10 +65,10 @@ func TestMigrationSelectsTheInterfacesThatLeadToTheSite(t *testing.T) {
 }
 
 func TestMigrationEndsOnceItHasFoundALAN(t *testing.T) {
-	options := createUpgradedHost(t, "lan")
+	options := createUpgradedHost(t, "lan", "other-peer")
 	netnstest.RunCommands(t, "link delete dev lan")
 	checkMigratedLANs(t, options, "")
-	netnstest.RunCommands(t, "route add 10.0.6.0/24 via 192.0.2.1")
+	netnstest.RunCommands(t, "route add 10.0.6.0/24 via 192.0.2.1\naddress add 10.0.6.7/32 dev other-peer")
 	checkMigratedLANs(t, options, "other")
 	netnstest.RunCommands(t, "address add 10.0.6.1/24 dev isp-peer")
 	checkMigratedLANs(t, options, "other")

@@ -23,7 +23,7 @@ case "$*" in *start*pathmesh* | *is-active*pathmesh*) exit 1 ;; esac
 func (m *testMesh) runInPackageRoot(root, script string) {
 	m.tb.Helper()
 	m.client.gateway.runScript(`exec unshare --mount sh -ec '
-		cd %[1]q; mkdir -p state run/systemd/system; mount -t overlay -o ro,lowerdir=usr:/usr overlay /usr
+		cd %[1]q; mkdir -p state work run/systemd/system; mount -t overlay -o lowerdir=/usr,upperdir=usr,workdir=work overlay /usr
 		mount --bind etc /etc; mount --bind state /var/lib; mount --bind run /run; mount -t tmpfs tmpfs /var/log
 		PATH=%[1]q/bin:$PATH; %[2]s'`, root, script)
 }
@@ -69,7 +69,8 @@ func newMeshForPackage(t *testing.T) *testMesh {
 		}
 	}
 	m := newMesh(t, meshOptions{})
-	if !m.underlay.tryScript("unshare --mount mount -t overlay -o ro,lowerdir=%q:/usr overlay /usr", m.directory) {
+	if !m.underlay.tryScript(
+		"cd %q; mkdir usr work; unshare --mount mount -t overlay -o lowerdir=/usr,upperdir=usr,workdir=work overlay /usr", t.TempDir()) {
 		t.Skip("this test requires the file system overlay")
 	}
 	m.countCleartext()
@@ -105,7 +106,7 @@ func TestPackageGuardsUntilItIsPurged(t *testing.T) {
 	m.checkNoCleartext("after an upgrade whose restart failed")
 
 	m.runMaintainerScript(root, "prerm", "remove")
-	m.client.gateway.runScript("rm -r %q/usr/*", root)
+	m.client.gateway.runScript("cd %q/usr; rm -r bin share lib/pathmesh lib/systemd", root)
 	m.runMaintainerScript(root, "postrm", "remove")
 	m.checkNoCleartext("after the removal")
 	stopStreams()
@@ -117,7 +118,7 @@ func TestPackageGuardsUntilItIsPurged(t *testing.T) {
 	m.runMaintainerScript(root, "postrm", "purge")
 	m.client.checkGuardIsRemoved()
 	m.checkHostTraffic("after the purge")
-	if files := m.client.gateway.runScript("cd %q; find etc/systemd state ! -type d", root); files != "" {
+	if files := m.client.gateway.runScript("cd %q; find etc/systemd state usr ! -type d", root); files != "" {
 		t.Errorf("the purge left these files:\n%s", files)
 	}
 	calls := m.client.gateway.runScript("cat %q/etc/systemctl.log", root)
