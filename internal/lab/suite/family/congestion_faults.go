@@ -47,3 +47,20 @@ func addCellularFailover(g *generator) {
 		}
 	}
 }
+
+// addStarvedClass fills the main trunk of the busiest data center with foreign traffic of the default class. Marked packets,
+// and the probes that travel beside them, still pass at once.
+func addStarvedClass(g *generator) {
+	t := g.findTrunk(g.regions[g.hubs[0].region].name, g.wired[0])
+	g.addEvent(g.drawOnset(), 0, formatTrunkTarget(t.region, t.carrier), "action: degrade, foreign_load: 100%")
+}
+
+// addHiddenPolicer limits the main trunk of the busiest data center to a part of its region's demand, and gives it no buffer.
+// So nothing is delayed, and nothing is lost below that rate.
+func addHiddenPolicer(g *generator) {
+	r := g.regions[g.hubs[0].region]
+	t := g.findTrunk(r.name, g.wired[0])
+	t.foreignLoad, t.buffer = 0, 0
+	g.addEvent(g.drawOnset(), 0, formatTrunkTarget(t.region, t.carrier),
+		fmt.Sprint("action: degrade, capacity: ", scaleRate(r.demand.getTotal(), g.drawUniform(0.1, 0.35))))
+}

@@ -43,6 +43,7 @@ type requirements struct {
 	cellularEverywhere bool // every branch has a cellular uplink
 	radioPrimaries     bool // some branches have satellite or cellular as their first uplink
 	deepBuffers        bool // every wired access line has a buffer of 200 ms or more
+	trafficClasses     bool // critical flows are marked as expedited, and every trunk has a priority queue
 }
 
 var families = []Family{
@@ -73,6 +74,17 @@ var families = []Family{
 	},
 	{Name: "dark-datacenter", Description: "a data center crashes, hangs or loses its lines", addFaults: addDarkDatacenter},
 	{Name: "noisy-day", Description: "no outage: brief delay spikes, slight loss, reordering, NAT rebinds, edits", addFaults: addNoise},
+	{Name: "triple-failure", Description: "three trunks of a data center fail within seconds, and the first returns", addFaults: addTripleFailure},
+	{
+		Name: "starved-class", Description: "a carrier's trunk starves its default class, and serves the expedited one",
+		requirements: requirements{trafficClasses: true}, addFaults: addStarvedClass,
+	},
+	{Name: "hidden-policer", Description: "a trunk drops what exceeds a rate, and looks clean once flows have left", addFaults: addHiddenPolicer},
+	{Name: "futile-degradation", Description: "every line of a data center and of a region degrades alike", addFaults: addFutileDegradation},
+	{
+		Name: "short-flows", Description: "hard failures under 5 to 15 short flows a second and site",
+		addTraffic: addShortFlows, addFaults: addHardFailures,
+	},
 }
 
 // List returns all families.

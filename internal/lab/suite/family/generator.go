@@ -58,6 +58,14 @@ func (g *generator) addEvent(start, length time.Duration, target, effect string)
 	g.events.addEntry("at: %v, for: %v, %s, %s", start, length, target, effect)
 }
 
+// formatClassField returns field as a further field of a mapping if the family needs traffic classes, and otherwise nothing.
+func (g *generator) formatClassField(field string) string {
+	if !g.requirements.trafficClasses {
+		return ""
+	}
+	return ", " + field
+}
+
 // expandFile writes what has been drawn as a scenario file, and expands that.
 func (g *generator) expandFile() (*scenario.Scenario, error) {
 	var regions, carriers, trunks, sites, profiles, hubUplinks entryList
@@ -68,8 +76,8 @@ func (g *generator) expandFile() (*scenario.Scenario, error) {
 		carriers.addEntry("name: %s, network: %s, transport: %v, stretch: %v, trunk_capacity: 1Gbit", c.name, c.network, c.transport, c.stretch)
 	}
 	for _, t := range g.trunks {
-		trunks.addEntry("region: %s, carrier: %s, capacity: %v, buffer: %v, foreign_load: %v",
-			t.region, t.carrier, t.getCapacity(), t.buffer, t.foreignLoad)
+		trunks.addEntry("region: %s, carrier: %s, capacity: %v, buffer: %v, foreign_load: %v%s",
+			t.region, t.carrier, t.getCapacity(), t.buffer, t.foreignLoad, g.formatClassField("priority_queue: true"))
 	}
 	for _, h := range g.hubs {
 		sites.addEntry("name: %s, region: %s, profile: hub, relay: %t", h.name, g.regions[h.region].name, h.isRelay)

@@ -52,6 +52,25 @@ func addSecondFault(g *generator) {
 	}
 }
 
+// addTripleFailure fails the three trunks of a data center's region one after another, so each may fail just after flows
+// have moved to it. The first has returned before the third fails, so one always works.
+func addTripleFailure(g *generator) {
+	region := g.regions[g.hubs[g.random.IntN(g.datacenterCount)].region].name
+	onset, firstGap, secondGap := g.drawOnset(), g.drawMilliseconds(300, 4000), g.drawMilliseconds(600, 4000)
+	length := g.drawSeconds(10, 25)
+	g.addEvent(onset, firstGap+secondGap/2, formatTrunkTarget(region, g.wired[0]), failEffect)
+	g.addEvent(onset+firstGap, length, formatTrunkTarget(region, g.wired[1]), failEffect)
+	g.addEvent(onset+firstGap+secondGap, length, formatTrunkTarget(region, g.wired[2]), failEffect)
+}
+
+// addFutileDegradation leaves no better path to a data center or to a region. A search can only cost, and only repair can help.
+func addFutileDegradation(g *generator) {
+	for _, sites := range []string{"name: " + g.hubs[0].name, "region: " + g.drawRegion().name} {
+		g.addEvent(g.drawOnset(), 0, "uplinks: {"+sites+"}", fmt.Sprintf("action: degrade, delay: %v, jitter: %v, loss: %v",
+			g.drawMilliseconds(5, 150), g.drawMilliseconds(1, 30), g.drawPercent(1.5, 6)))
+	}
+}
+
 func drawLightLoss(g *generator) string {
 	return fmt.Sprintf("action: degrade, loss: %v, %s", g.drawPercent(0.7, 3), g.drawDirection())
 }

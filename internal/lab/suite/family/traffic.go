@@ -51,9 +51,10 @@ func (g *generator) drawTraffic() {
 		min(int(g.drawLogUniform(6, 41)), g.gatewayCount/5), g.drawPercent(40, 90), g.drawZipfExponent(20))
 	mainSite := "site: " + g.hubs[0].name
 	drawKbit := func(low, high float64) units.Rate { return g.drawMbit(low/1000, high/1000) }
-	g.addFlows("transaction", "service: transactions", g.drawLogUniform(0.4, 1.5), g.drawSeconds(1.5, 5), drawKbit(16, 128), "")
-	g.addFlows("voice", "peers: true", g.drawLogUniform(0.7, 2.5), g.drawSeconds(60, 180), drawKbit(32, 100), "")
-	g.addFlows("desktop", "service: desktops", g.drawLogUniform(0.7, 2.5), g.drawSeconds(30, 200), drawKbit(32, 250), "")
+	marking := g.formatClassField("dscp: ef")
+	g.addFlows("transaction", "service: transactions", g.drawLogUniform(0.4, 1.5), g.drawSeconds(1.5, 5), drawKbit(16, 128), marking)
+	g.addFlows("voice", "peers: true", g.drawLogUniform(0.7, 2.5), g.drawSeconds(60, 180), drawKbit(32, 100), marking)
+	g.addFlows("desktop", "service: desktops", g.drawLogUniform(0.7, 2.5), g.drawSeconds(30, 200), drawKbit(32, 250), marking)
 	g.addFlows("business", mainSite, g.drawLogUniform(1, 4), g.drawSeconds(10, 60), drawKbit(50, 250), "")
 	g.addFlows("business", "any: true", 0.05, 10*time.Second, drawKbit(50, 250), "")
 	g.addFlows(`"filler-*"`, "peers: true", g.drawLogUniform(2, 6), g.drawSeconds(10, 30), drawKbit(8, 64), "")
@@ -79,4 +80,13 @@ func (g *generator) addFlows(policy, target string, flowCount float64, flowDurat
 func addGreedyTransfers(g *generator) {
 	g.addFlows("bulk", "site: "+g.hubs[0].name, g.drawLogUniform(0.7, 3), g.drawSeconds(8, 25), g.drawMbit(100, 300),
 		fmt.Sprintf(", elastic: true, start: 0s, from: {fraction: %v}", g.drawPercent(10, 30)))
+}
+
+// addShortFlows adds requests to a service and to peers, most of which end before a path could be judged by their packets.
+func addShortFlows(g *generator) {
+	flowsPerSecond := g.drawLogUniform(5, 15)
+	for _, class := range [...]struct{ policy, target string }{{"transaction", "service: transactions"}, {`"filler-*"`, "peers: true"}} {
+		duration := g.drawMilliseconds(100, 1000)
+		g.addFlows(class.policy, class.target, flowsPerSecond/2*duration.Seconds(), duration, g.drawMbit(0.008, 0.064), "")
+	}
 }
