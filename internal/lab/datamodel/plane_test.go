@@ -103,6 +103,11 @@ func (f *fixture) countReceivedPackets(path mesh.Path, duration time.Duration) u
 	return after.Received - before.Received
 }
 
+// isWithinOnePacket allows for the packet whose interval contains the end of a period.
+func isWithinOnePacket(count, expected uint32) bool {
+	return count+1 >= expected && count <= expected+1
+}
+
 func TestParallelWorkersCountLikeOne(t *testing.T) {
 	type counts struct {
 		direct, relayed mesh.DataCounters
@@ -237,7 +242,7 @@ func TestPausedGatewaySendsNothing(t *testing.T) {
 	f.advance(5 * time.Second)
 	f.setProcessState(east, history.ProcessRunning)
 	f.advance(time.Second)
-	if sender, receiver := f.readCounters(privatePath); sender.Sent != 100 || receiver.Expected != receiver.Received {
+	if sender, receiver := f.readCounters(privatePath); !isWithinOnePacket(sender.Sent, 100) || receiver.Expected != receiver.Received {
 		t.Errorf("counters %+v and %+v, expected 100 packets and no loss", sender, receiver)
 	}
 }
@@ -271,7 +276,7 @@ func TestElasticFlowStallsOnAFailedPathAndPaddingDoesNot(t *testing.T) {
 	}
 	f.setFault("{action: fail, uplinks: {name: east}, direction: in}", true)
 	f.advance(200 * time.Millisecond)
-	if count := f.countReceivedPackets(privatePath, 3*time.Second); count != 4 {
+	if count := f.countReceivedPackets(privatePath, 3*time.Second); !isWithinOnePacket(count, 4) {
 		t.Errorf("received %d packets in 3 s without acknowledgements, expected 4", count)
 	}
 	f.planes[east].SendPadding(f.now, privatePath, 10)
@@ -333,7 +338,7 @@ func TestSecondPathCountsCopiesUnlessPaused(t *testing.T) {
 		second := mesh.SecondPath{Path: privatePath, IsPaused: isPaused}
 		f.planes[east].HandleFlowEvent(history.FlowEvent{Kind: history.FlowPlaced, Path: lossyPath, Second: second}, Traffic{Rate: voiceRate})
 		f.advance(time.Second)
-		if count := f.countReceivedPackets(privatePath, time.Second); count != expectedCount {
+		if count := f.countReceivedPackets(privatePath, time.Second); !isWithinOnePacket(count, expectedCount) || isPaused && count > 0 {
 			t.Errorf("paused %v: %d copies in 1 s, expected %d", isPaused, count, expectedCount)
 		}
 	}

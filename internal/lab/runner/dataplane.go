@@ -148,7 +148,7 @@ func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {
 func (d *modelledDataPlane) handleScheduleFrame(payload []byte) error {
 	c := d.cluster
 	schedules, _, err := decodeRecords(payload, func(schedule datamodel.Schedule) bool {
-		return hasPath(c.scenario.Topology, schedule.Sender, schedule.Path) && c.sites[schedule.Path.Site] != nil
+		return hasPath(c.scenario.Topology, schedule.Sender, schedule.Path) && c.sites[schedule.Path.Site] != nil && schedule.Spacing.IsValid()
 	})
 	for _, schedule := range schedules {
 		c.sites[schedule.Path.Site].dataPlane.ReceiveSchedule(schedule)
