@@ -29,10 +29,10 @@ func BenchmarkHubSecond(b *testing.B) {
 					plane.ReceiveSchedule(Schedule{Sender: site.ID, Path: path, PacketRate: packetRate})
 				}
 			}
-			var now time.Duration
+			transmitter, now := underlay.NewTransmitter(network), time.Duration(0)
 			for b.Loop() {
 				for endTime := now + time.Second; now < endTime; now += stepInterval {
-					plane.Step(now)
+					plane.Step(now, transmitter)
 				}
 			}
 		})

@@ -45,7 +45,8 @@ type node struct {
 	inbox           inbox
 	sentPacketCount uint64
 
-	dataPlane *datamodel.Plane // nil with history.DataPlaneNone
+	dataPlane    *datamodel.Plane // nil with history.DataPlaneNone
+	dataStepTime time.Duration    // of the next step; scenario.Forever without a data plane
 
 	player     *player.Site
 	recorder   history.Recorder
@@ -126,10 +127,7 @@ func (n *node) getNextEventTime() time.Duration {
 	if n.isRunning() {
 		wakeTime = n.process.getWakeTime(n.inbox.getReadableTime(mesh.Urgent))
 	}
-	if n.dataPlane != nil {
-		wakeTime = min(wakeTime, n.dataPlane.NextDeadline())
-	}
-	return min(n.launchTime, n.getPlayerDeadline(), wakeTime)
+	return min(n.launchTime, n.dataStepTime, n.getPlayerDeadline(), wakeTime)
 }
 
 func (n *node) getPlayerDeadline() time.Duration {
@@ -145,8 +143,9 @@ func (n *node) processEvents() error {
 		n.launchTime = scenario.Forever
 		return n.startProcess()
 	}
-	if n.dataPlane != nil {
-		n.dataPlane.Advance(n.now)
+	if n.dataStepTime <= n.now {
+		n.dataPlane.Step(n.dataStepTime, n.worker.dataTransmitter)
+		n.dataStepTime += underlay.StepInterval
 	}
 	if n.getPlayerDeadline() <= n.now {
 		n.player.Advance(n.now)
