@@ -198,6 +198,9 @@ func checkProcessRun(t *testing.T, outputDirectory string, runErr error) history
 		"a hub's load": slices.ContainsFunc(record.Site(1).Usage, func(sample history.UsageSample) bool {
 			return *gatewayBinary != "" || sample.Received != nil && slices.Max(sample.Received.Counts[:]) > 0 && sample.Received.UrgentCount > 0
 		}),
+		"every gateway's scheduler account": !slices.ContainsFunc(record.Sites, func(site history.Site) bool {
+			return len(site.Scheduler) == 0 || site.Scheduler[len(site.Scheduler)-1].CPUTime == 0
+		}),
 		"pause and resume": len(east2.ProcessChanges) == 2,
 		"memory usage":     slices.ContainsFunc(east2.Usage, func(sample history.UsageSample) bool { return sample.MemoryBytes > 1<<20 }),
 	} {
