@@ -7,7 +7,7 @@ import (
 )
 
 // A waiter that the runtime cannot preempt would block the collection, and so this test, for ever.
-func TestGarbageCollectionProceedsWhileThreadsWaitForALatch(t *testing.T) {
+func TestGarbageCollectionProceedsWhileThreadsWaitForALatch(*testing.T) {
 	var event latch
 	var waiters sync.WaitGroup
 	for range 2 {
