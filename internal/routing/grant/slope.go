@@ -10,6 +10,10 @@ const (
 	differenceSpan = 400 * time.Millisecond
 	// minNoiseMs keeps a delay that happens not to change from proving an infinite capacity.
 	minNoiseMs = 0.05
+	// The bound is at least the rise beyond recentNoiseMs in the last recentSpan, over a change of at least minRecentShare of the load.
+	recentSpan     = 150 * time.Millisecond
+	recentNoiseMs  = 0.15
+	minRecentShare = 0.1
 	// The bound of a slope is boundScore standard errors above its estimate, which is significant at significanceScore.
 	// Overlapping differences understate that error.
 	boundScore        = 1.0
@@ -28,9 +32,7 @@ type slope struct {
 func (h history) estimateSlope() slope {
 	var rateSquares, products, delaySquares, count float64
 	for _, end := range h[h.findIndex(h[0].time.Add(differenceSpan+measurementLag)):] {
-		start := h.findSample(end.time.Add(-differenceSpan))
-		rateChange := float64(h.findSample(end.time.Add(-measurementLag)).rate - h.findSample(start.time.Add(-measurementLag)).rate)
-		delayChange := end.queue.DelayMs - start.queue.DelayMs
+		rateChange, delayChange := h.getChanges(end, differenceSpan)
 		rateSquares, products = rateSquares+rateChange*rateChange, products+rateChange*delayChange
 		delaySquares, count = delaySquares+delayChange*delayChange, count+1
 	}
@@ -38,5 +40,15 @@ func (h history) estimateSlope() slope {
 	estimate := products / rateSquares
 	variance := max(delaySquares-estimate*products, 0)/max(count, 1) + minNoiseMs*minNoiseMs
 	standardError := math.Sqrt(variance / rateSquares)
-	return slope{upperBound: max(estimate, 0) + boundScore*standardError, isSignificant: estimate > significanceScore*standardError}
+	// A queue that has just begun to grow is far steeper than the flat history before it.
+	recentRateChange, recentDelayChange := h.getChanges(h[len(h)-1], recentSpan)
+	recent := (recentDelayChange - recentNoiseMs) / max(recentRateChange, minRecentShare*float64(h[len(h)-1].rate), float64(minWindow))
+	return slope{upperBound: max(max(estimate, 0)+boundScore*standardError, recent), isSignificant: estimate > significanceScore*standardError}
+}
+
+// getChanges returns the change of the delay in the span before end, and that of the load which caused it.
+func (h history) getChanges(end loadSample, span time.Duration) (rateChange, delayChangeMs float64) {
+	start := h.findSample(end.time.Add(-span))
+	rateChange = float64(h.findSample(end.time.Add(-measurementLag)).rate - h.findSample(start.time.Add(-measurementLag)).rate)
+	return rateChange, end.queue.DelayMs - start.queue.DelayMs
 }
