@@ -27,30 +27,29 @@ const GrantLevelsPerPriority = 256
 
 // GrantRequest asks a site to admit more load. Its layout, with sizes in bytes:
 //
-//	type 1, send time 3, used level 2
-//	each demand: priority (high four bits) and uplink set 1, alternatives 1, rate in kbit/s varint, flow count varint
+//	type 1, send time 3
+//	each demand: priority (high four bits) and uplink set 1, alternatives 1, lowest hash 1, rate in kbit/s varint, flow count varint
 type GrantRequest struct {
 	SendTime Timestamp
-	// UsedLevel is that of the sender's latest grant. The demand of its priority lies beyond it.
-	UsedLevel GrantLevel
-	Demands   [mesh.PriorityCount]Demand
+	Demands  [mesh.PriorityCount]Demand
 }
 
 // Demand is the load of one priority that waits for a grant. The zero value is none.
 type Demand struct {
 	// Uplinks are those of the receiver that could take it now. Alternatives also has those whose paths are still being measured.
 	Uplinks, Alternatives mesh.UplinkSet
-	Rate                  units.Rate
-	FlowCount             uint32
+	// LowestHash is the lowest among its flows, in 256ths. Those below have left with an earlier grant.
+	LowestHash uint8
+	Rate       units.Rate
+	FlowCount  uint32
 }
 
 // Append appends the encoding of r to buffer. It rounds rates up to whole kbit/s.
 func (r *GrantRequest) Append(buffer []byte) []byte {
 	buffer = appendTimestamp(append(buffer, byte(MessageGrantRequest)), r.SendTime)
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(r.UsedLevel))
 	for priority, demand := range r.Demands {
 		if demand.Uplinks != 0 {
-			buffer = append(buffer, byte(priority)<<mesh.MaxUplinks|byte(demand.Uplinks), byte(demand.Alternatives))
+			buffer = append(buffer, byte(priority)<<mesh.MaxUplinks|byte(demand.Uplinks), byte(demand.Alternatives), demand.LowestHash)
 			buffer = binary.AppendUvarint(buffer, uint64((demand.Rate+units.Kbit-1)/units.Kbit))
 			buffer = binary.AppendUvarint(buffer, uint64(demand.FlowCount))
 		}
@@ -62,16 +61,18 @@ func (r *GrantRequest) Append(buffer []byte) []byte {
 func ParseGrantRequest(message []byte) (GrantRequest, error) {
 	reader := NewReader(message)
 	reader.ReadUint8()
-	request := GrantRequest{SendTime: reader.readTimestamp(), UsedLevel: GrantLevel(reader.ReadUint16())}
+	request := GrantRequest{SendTime: reader.readTimestamp()}
 	for reader.Len() > 0 {
-		header, alternatives := reader.ReadUint8(), mesh.UplinkSet(reader.ReadUint8())&mesh.AllUplinks
+		header, alternatives, lowestHash := reader.ReadUint8(), mesh.UplinkSet(reader.ReadUint8())&mesh.AllUplinks, reader.ReadUint8()
 		priority, kbitCount := header>>mesh.MaxUplinks, min(reader.ReadUvarint(), uint64(units.Tbit/units.Kbit))
 		flowCount := uint32(min(reader.ReadUvarint(), math.MaxUint32))
 		if priority >= mesh.PriorityCount {
 			return GrantRequest{}, fmt.Errorf("%w: priority %d, expected at most %d", ErrMalformed, priority, mesh.PriorityCount-1)
 		}
 		if uplinks := mesh.UplinkSet(header) & mesh.AllUplinks; uplinks != 0 {
-			request.Demands[priority] = Demand{Uplinks: uplinks, Alternatives: alternatives, Rate: units.Rate(kbitCount) * units.Kbit, FlowCount: flowCount}
+			request.Demands[priority] = Demand{
+				Uplinks: uplinks, Alternatives: alternatives, LowestHash: lowestHash, Rate: units.Rate(kbitCount) * units.Kbit, FlowCount: flowCount,
+			}
 		}
 	}
 	return request, reader.Err()

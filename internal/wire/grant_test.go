@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	sampleGrantRequest = GrantRequest{SendTime: 0xabcdef, UsedLevel: 3*GrantLevelsPerPriority + 17, Demands: [mesh.PriorityCount]Demand{
-		3: {Uplinks: 0b0110, Alternatives: 0b1110, Rate: 300 * units.Kbit, FlowCount: 3},
+	sampleGrantRequest = GrantRequest{SendTime: 0xabcdef, Demands: [mesh.PriorityCount]Demand{
+		3: {Uplinks: 0b0110, Alternatives: 0b1110, LowestHash: 17, Rate: 300 * units.Kbit, FlowCount: 3},
 		7: {Uplinks: 0b1000, Rate: 40 * units.Gbit, FlowCount: 2_000_000},
 	}}
 	sampleGrant = Grant{RequestTime: 0xabcdef, HoldTime: 120 * time.Millisecond, Age: 7 * time.Second, Uplink: 3, Level: 8 * GrantLevelsPerPriority}
@@ -35,7 +35,7 @@ func TestGrantNeverSeemsYoungerThanItIs(t *testing.T) {
 
 func TestMalformedGrantMessagesAreRejected(t *testing.T) {
 	request, grant := sampleGrantRequest.Append(nil), sampleGrant.Append(nil)
-	for name, message := range map[string][]byte{"truncated": request[:len(request)-1], "priority 8": append(request, 0x81, 0, 1, 1)} {
+	for name, message := range map[string][]byte{"truncated": request[:len(request)-1], "priority 8": append(request, 0x81, 0, 0, 1, 1)} {
 		if _, err := ParseGrantRequest(message); !errors.Is(err, ErrMalformed) {
 			t.Errorf("request, %s: error %v, expected %v", name, err, ErrMalformed)
 		}

@@ -13,6 +13,7 @@ package grant
 import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -41,10 +42,8 @@ type Grant struct {
 }
 
 // GetShare returns the share of the flows of priority that g admits, from 0 to 1. They are those whose Hash is below it.
-func (g Grant) GetShare(priority int) float64 { return getShare(g.Level, priority) }
-
-func getShare(level wire.GrantLevel, priority int) float64 {
-	return min(max(float64(level)/wire.GrantLevelsPerPriority-float64(priority), 0), 1)
+func (g Grant) GetShare(priority int) float64 {
+	return min(max(float64(g.Level)/wire.GrantLevelsPerPriority-float64(priority), 0), 1)
 }
 
 // Hash maps the ID of a flow or of a path group of site to a value in [0, 1).
@@ -52,6 +51,14 @@ func getShare(level wire.GrantLevel, priority int) float64 {
 func Hash(site mesh.SiteID, id uint64) float64 {
 	const multiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio, which spreads consecutive IDs evenly
 	return float64((id+uint64(site)<<20)*multiplier>>11) / (1 << 53)
+}
+
+// AddFlow adds a flow or a path group with rate and hash to demand.
+func AddFlow(demand *wire.Demand, rate units.Rate, hash float64) {
+	if scaledHash := uint8(hash * wire.GrantLevelsPerPriority); demand.FlowCount == 0 || scaledHash < demand.LowestHash {
+		demand.LowestHash = scaledHash
+	}
+	demand.Rate, demand.FlowCount = demand.Rate+rate, demand.FlowCount+1
 }
 
 // Sender transmits a message once on path.

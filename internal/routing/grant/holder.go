@@ -45,7 +45,7 @@ type holding struct {
 	next wire.GrantRequest
 	path mesh.Path
 
-	// requested holds by priority the uplinks that requests have named since the last full grant.
+	// requested holds by priority the uplinks that requests have named since its last grant.
 	requested   [mesh.PriorityCount]mesh.UplinkSet
 	requestTime mesh.Time
 	// unansweredTime is when the first request since the latest answer was sent, or 0.
@@ -120,12 +120,16 @@ func (h *Holder) AddDemand(path mesh.Path, priority int, added wire.Demand) {
 	if !held.hasUnsentDemand() {
 		held.path, h.unsent = path, append(h.unsent, held)
 	}
-	// Flows that cannot use the granted uplink ask again once the others have left.
-	demand := &held.next.Demands[priority]
-	demand.Uplinks = cmp.Or(demand.Uplinks&added.Uplinks, demand.Uplinks, added.Uplinks)
-	demand.Alternatives |= added.Alternatives
 	held.requested[priority] |= added.Uplinks
+	demand := &held.next.Demands[priority]
+	if demand.Uplinks == 0 {
+		*demand = added
+		return
+	}
+	// Flows that cannot use the granted uplink ask again once the others have left.
+	demand.Uplinks, demand.Alternatives = cmp.Or(demand.Uplinks&added.Uplinks, demand.Uplinks), demand.Alternatives|added.Alternatives
 	demand.Rate, demand.FlowCount = demand.Rate+added.Rate, demand.FlowCount+added.FlowCount
+	demand.LowestHash = min(demand.LowestHash, added.LowestHash)
 }
 
 // SendRequests sends one request to each site that has had a call of AddDemand.
@@ -134,7 +138,7 @@ func (h *Holder) SendRequests(now mesh.Time) {
 		return
 	}
 	for _, held := range h.unsent {
-		held.next.SendTime, held.next.UsedLevel = wire.NewTimestamp(now), held.grant.Level
+		held.next.SendTime = wire.NewTimestamp(now)
 		h.buffer = held.next.Append(h.buffer[:0])
 		h.peers.Send(now, held.path, mesh.Urgent, h.buffer)
 		held.next, held.requestTime, held.unansweredTime = wire.GrantRequest{}, now, cmp.Or(held.unansweredTime, now)
@@ -159,7 +163,7 @@ func (h *Holder) HandleGrant(now mesh.Time, site mesh.SiteID, message []byte) (i
 	if received.Level == 0 {
 		return false
 	}
-	clear(held.requested[:min(received.Level/wire.GrantLevelsPerPriority, mesh.PriorityCount)])
+	clear(held.requested[:min((received.Level-1)/wire.GrantLevelsPerPriority+1, mesh.PriorityCount)])
 	held.sendTime, held.arrivalTime = sendTime, now
 	held.grant = Grant{State: StateGranted, Uplink: received.Uplink, Level: received.Level, OldestTime: sendTime.Add(-received.Age)}
 	return true

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func (i *Issuer) HandleRequest(now, arrivalTime mesh.Time, path mesh.Path, messa
 		waiting = &request{}
 		i.requestsBySite[path.Site], i.requests = waiting, append(i.requests, waiting)
 	}
-	waiting.SendTime, waiting.UsedLevel, waiting.path, waiting.arrivalTime = received.SendTime, received.UsedLevel, path, arrivalTime
+	waiting.SendTime, waiting.path, waiting.arrivalTime = received.SendTime, path, arrivalTime
 	for priority, demand := range received.Demands {
 		if demand.Uplinks != 0 {
 			waiting.Demands[priority], waiting.demandTimes[priority] = demand, arrivalTime
@@ -120,28 +119,22 @@ func (i *Issuer) serveRequest(now mesh.Time, waiting *request) bool {
 		restricted := *demand
 		restricted.Uplinks &= uplinks
 		reserved := i.ramp.reserve(now, priority, restricted)
-		fraction := reserved.fraction
-		if fraction == 0 {
+		if reserved.fraction == 0 {
 			break
 		}
-		usedShare := getShare(waiting.UsedLevel, priority)
-		if usedShare == 1 { // That grant was for other flows.
-			usedShare = 0
-		}
-		level := math.Ceil(wire.GrantLevelsPerPriority * (float64(priority) + usedShare + (1-usedShare)*fraction))
+		lowestHash := float64(demand.LowestHash)
+		level := priority*wire.GrantLevelsPerPriority + int(math.Ceil(lowestHash+(wire.GrantLevelsPerPriority-lowestHash)*reserved.fraction))
 		granted = wire.Grant{Age: now.Sub(reserved.oldestTime), Uplink: reserved.uplink, Level: wire.GrantLevel(level)}
-		uplinks = mesh.UplinkSet(0).With(reserved.uplink, true)
-		if getShare(granted.Level, priority) < 1 {
-			demand.Rate -= units.Rate(fraction * float64(demand.Rate))
-			demand.FlowCount -= uint32(fraction * float64(demand.FlowCount))
+		// The sender asks for the rest of a demand once it has used this part. Parts that it is not ready to use would otherwise add up.
+		*demand, uplinks = wire.Demand{}, mesh.UplinkSet(0).With(reserved.uplink, true)
+		if reserved.fraction < 1 {
 			break
 		}
-		*demand = wire.Demand{}
 	}
 	if granted.Level == 0 {
 		return false
 	}
-	waiting.UsedLevel, waiting.lastGrantTime = granted.Level, now
+	waiting.lastGrantTime = now
 	i.sendGrant(now, waiting, granted)
 	return true
 }

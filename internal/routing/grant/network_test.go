@@ -169,7 +169,9 @@ func (b *branch) moveFlows(now mesh.Time) {
 		case grant.Hash(b.site, f.id) < held.GetShare(f.priority):
 			f.uplink, f.moveTime = held.Uplink, now
 		case b.IsRequestDue(now, hubSite, f.priority, alternatives):
-			b.AddDemand(mesh.Path{Site: hubSite}, f.priority, wire.Demand{Uplinks: alternatives, Rate: f.rate, FlowCount: 1})
+			demand := wire.Demand{Uplinks: alternatives}
+			grant.AddFlow(&demand, f.rate, grant.Hash(b.site, f.id))
+			b.AddDemand(mesh.Path{Site: hubSite}, f.priority, demand)
 		}
 	}
 }

@@ -70,8 +70,9 @@ func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.Uplink
 	hasResponse := false
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		u := &uplinks[index]
-		totalRate, totalIncrease = totalRate+float64(u.measuredRate), totalIncrease+float64(u.increase)
+		totalRate += float64(u.measuredRate)
 		if requested.Contains(index) {
+			totalIncrease += float64(u.increase)
 			weights[index] = u.getHeadroom(priority) / u.slope.upperBound
 			weightSum, requestedCount, maxCapacity = weightSum+weights[index], requestedCount+1, max(maxCapacity, float64(u.capacity))
 			hasResponse = hasResponse || u.slope.isSignificant || u.queueMs > lowestToleranceMs/2

@@ -42,10 +42,14 @@ func (s *Steering) setGrants(now mesh.Time, states []selector.PathState) {
 	}
 }
 
+func (s *Steering) hashFlow(owned *flow.Flow) float64 {
+	return grant.Hash(s.prober.Site().ID, uint64(owned.ID()))
+}
+
 // isInShare reports whether owned is among the flows that plan moves now.
 func (s *Steering) isInShare(plan *selector.Plan, owned *flow.Flow) bool {
 	if plan.IsShareGranted {
-		return grant.Hash(s.prober.Site().ID, uint64(owned.ID())) < plan.Share
+		return s.hashFlow(owned) < plan.Share
 	}
 	return s.random.Float64() < plan.Share
 }
@@ -53,7 +57,7 @@ func (s *Steering) isInShare(plan *selector.Plan, owned *flow.Flow) bool {
 // requestGrant asks for the admission of the flows that plan has left in group.
 func (s *Steering) requestGrant(now mesh.Time, plan *selector.Plan, group *flow.Group) {
 	demand, priority := plan.Demand, group.Policy.Priority
-	if demand.Uplinks == 0 || group.Len() == 0 || !s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
+	if demand.Uplinks == 0 || !s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
 		return
 	}
 	flows, added := group.Movable(now), wire.Demand{Uplinks: demand.Uplinks, Alternatives: demand.Alternatives}
@@ -61,7 +65,9 @@ func (s *Steering) requestGrant(now mesh.Time, plan *selector.Plan, group *flow.
 		flows = group.Flows()
 	}
 	for owned := range flows {
-		added.Rate, added.FlowCount = added.Rate+owned.Rate(), added.FlowCount+1
+		grant.AddFlow(&added, owned.Rate(), s.hashFlow(owned))
 	}
-	s.grants.AddDemand(demand.Path, priority, added)
+	if added.FlowCount > 0 {
+		s.grants.AddDemand(demand.Path, priority, added)
+	}
 }
