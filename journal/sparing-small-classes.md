@@ -1,0 +1,44 @@
+# Which classes yield to a queue
+
+## The problem
+
+A rate limit puts every flow of a class, one priority on one path, out of its SLA, however slight the cut. After the busiest trunk of `main-job`
+fails at scale 0.03, two overloads of under a second throttled nearly every class on the small trunk for 3 to 6 s. That was half of all avoidable
+time (1,078 of 2,198 flow-seconds, seed 2). The trunk meanwhile ran at 70% to 85%, because flows had also moved away.
+
+## Options
+
+All simulated, with `--hub-load 3000` and tuning seeds. The families have 40 gateways and three seeds, `excess-demand` eight; cells are the avoidable
+percentage of all flows, and of critical ones after a slash. *Busy* is `veltora` at scale 0.03 with 10 peers, whose midwest `mpls` trunk fails; cells are
+flow-seconds under a rate limit, seed 2. `excess-demand` varies by a factor of 100 between seeds, so only large differences mean anything.
+
+| Variant | `bufferbloat` | `herd` | `excess-demand` | Busy |
+|---|--:|--:|--:|--:|
+| `ea1317e` | 1.29 | 1.25 | 4.85 / 0.32 | 1,162 |
+| Exempt a class under 64 kbit/s, or with four times its load below it at the sender | 0.63 | 1.31 | | |
+| That, and path selection avoids throttled paths | 0.60 | 1.20 | 4.97 / 0.35 | 875 |
+| Ranked classes, and path selection avoids throttled paths (commit `3536ac87`) | 0.73 | | 5.89 / 0.52 | 219 |
+| The same, but only as a weight for new flows and moves | | | 5.87 / 0.71 | |
+| **Ranked classes alone** (commit `e4278360`) | 0.75 | 0.88 | **3.81** / 0.35 | |
+
+The unconditional exemption is the best in `bufferbloat`, but it never drains a link that thin classes fill together: a test with 100 such senders stayed
+congested for 28 of 30 s. It also helps little at a hub, where a branch does not see the others' lower priorities. So the receiver ranks the classes,
+and the share that yields grows until the queue responds.
+
+**Avoiding throttled paths was removed.** Beside ranked classes and grants it changed Busy by under 7% either way, and it cost half again as much in
+`excess-demand`. The likely reason, which was not traced: where every trunk is full, the unthrottled paths are those whose limits have not begun or were undone.
+
+## What failed
+
+- **Escalating over four feedback delays.** With half of a link foreign, the receiver rejected the experiment before enough classes had yielded, and the link stayed
+  congested for 36 of 60 s. Loss now makes all classes yield at once.
+- **Escalating from the first report.** A 6% overload throttled 37 of 40 senders before any cut could have shown.
+- **Relaxing slowly from the start.** Rate-limited time in Busy stayed at 1,048. Lifting the limits once, quickly, and with thin classes last, gave 417.
+
+## A changed test
+
+`newCongestedNetwork` checked that the smallest sender had a limit before a test began. That sender is now spared, so it checks the largest.
+
+## What stands in the way
+
+Flows between branches across a full trunk get no ranks from a hub, and loss makes every class yield. A step of the delay is still tested as a queue.
