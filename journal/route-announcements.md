@@ -50,6 +50,6 @@ With real gateways and 100,000 routes, `pathmesh routes ADDRESS` takes 16 ms, th
 - The simulation charges no CPU time and has no queues. A relay sends one packet to each of its branches for a change, and 0.5 MB to each that starts with an empty disk.
   The lab has no `announce` and `withdraw` events and no checker for this promise yet. Its processes share one network namespace, so they need a table each.
 - The gateway reads the whole import table at each change, which is most of the 97 ms with real packets. Applying the notifications would end that.
-- `routes.bin` lags by up to 5 s, or by two minutes under constant change of 100,000 routes. A gateway that restarts uses that older state until a neighbor answers,
-  and may close a flow that it considers misrouted meanwhile. A copy in the runtime directory would close that gap for a process restart.
+- The stored routes lag: the copy in the runtime directory by about 0.3 s, and that on disk by 5 s, or by two minutes under constant change of 100,000 routes.
+  After a restart or a reboot, a gateway uses that older state until a neighbor answers, and may close a flow that it considers misrouted meanwhile.
 - There is no limit on the routes of all sites together, other than 100,000 for each permitted site.

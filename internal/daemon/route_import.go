@@ -19,6 +19,13 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
+// A pause after each read keeps a large table that changes constantly from taking a whole core.
+// Announcements of such a table are batched for about as long anyway.
+const (
+	readPauseRatio = 3
+	maxReadPause   = 300 * time.Millisecond
+)
+
 // routeImporter gives the core the routes of the setting routes.import_table to announce.
 type routeImporter struct {
 	daemon    *daemon
@@ -64,6 +71,7 @@ func (i *routeImporter) watchTable(ctx context.Context) error {
 	changes := rtnl.WatchRoutingChanges(ctx, []uint32{table})
 	for ctx.Err() == nil {
 		var retry <-chan time.Time
+		startTime := time.Now()
 		if routes, err := readImportTable(i.daemon.settings); err != nil {
 			i.daemon.logger.Warn("the site's announced routes may be out of date", "import_table", table, "error", err)
 			retry = time.After(rtnl.RetryInterval)
@@ -71,6 +79,7 @@ func (i *routeImporter) watchTable(ctx context.Context) error {
 			i.routes.Store(&routes)
 			i.daemon.loop.Wake()
 		}
+		time.Sleep(min(readPauseRatio*time.Since(startTime), maxReadPause))
 		select {
 		case <-changes:
 		case <-retry:

@@ -71,7 +71,7 @@ type Speaker struct {
 	database database
 	origin   origin
 	topology topology
-	storage  storageState
+	copies   [2]storedCopy
 	counters Counters
 
 	links        []*link
@@ -86,7 +86,7 @@ func New(now mesh.Time, options Options) *Speaker {
 	s := &Speaker{
 		options: options, config: options.Config, startTime: now, isEnabled: hasAnnouncingSite(options.Config),
 		database: database{entries: map[mesh.SiteID]*announcement{}}, origin: origin{deadline: mesh.Never},
-		topology:   topology{upstreamTime: now},
+		topology: topology{upstreamTime: now}, copies: newStoredCopies(options.Storage),
 		linkBySite: map[mesh.SiteID]*link{}, linkDeadline: mesh.Never,
 		lastSerial: options.Random.Uint64N(1 << 20), // so that an answer to the previous process matches nothing
 	}
@@ -127,7 +127,8 @@ func (s *Speaker) SetConfig(now mesh.Time, next *config.Config) {
 		if entry := s.database.entries[id]; entry != nil {
 			s.database.delete(entry)
 			s.options.RIB.SetAnnouncement(id, "")
-			hasDropped, s.storage.isModified = true, true
+			s.markCopiesModified()
+			hasDropped = true
 		}
 	}
 	if s.hasGaps = s.hasGaps || hasDropped; s.hasGaps && hasNewSigner {
@@ -194,7 +195,7 @@ func (s *Speaker) applyRecord(received record, source mesh.SiteID) (needed reque
 func (s *Speaker) installAnnouncement(verified *record, source mesh.SiteID) {
 	s.database.put(verified, source)
 	s.options.RIB.SetAnnouncement(verified.site, verified.routes)
-	s.storage.isModified = true
+	s.markCopiesModified()
 	if len(s.links) > 0 {
 		s.linkDeadline = s.startTime
 	}

@@ -6,7 +6,9 @@ import (
 	"net/netip"
 	"reflect"
 	"testing"
+	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
@@ -83,6 +85,42 @@ func TestOnlyNewerSignedAnnouncementsApply(t *testing.T) {
 		s.applyRecord(sign(6, 10, first), 1)
 		if s.applyRecord(testCase.received, 1); s.database.getRoutes(6) != testCase.expectedRoutes {
 			t.Errorf("%s: routes %x, expected %x", name, s.database.getRoutes(6), testCase.expectedRoutes)
+		}
+	}
+}
+
+// levelNetwork has a live path to every site, all of which state level.
+type levelNetwork struct {
+	Network
+	level     config.FeatureLevel
+	sentCount int
+}
+
+func (n *levelNetwork) Send(mesh.Time, mesh.Path, mesh.Urgency, []byte) bool {
+	n.sentCount++
+	return true
+}
+
+func (*levelNetwork) SelectControlPath(_ mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {
+	return mesh.Path{Site: site}, time.Millisecond, true
+}
+
+func (*levelNetwork) ProbePeer(_, _ mesh.Time, _ mesh.SiteID)                        {}
+func (*levelNetwork) AppendLivePeers(_ mesh.Time, sites []mesh.SiteID) []mesh.SiteID { return sites }
+func (n *levelNetwork) GetMaxFeatureLevel(mesh.SiteID) config.FeatureLevel           { return n.level }
+
+func TestPeersOfEarlierReleaseGetNoMessage(t *testing.T) {
+	active := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=100.0.0.0/8")
+	for _, level := range []config.FeatureLevel{config.LevelRoutes - 1, config.LevelRoutes} {
+		network := &levelNetwork{level: level}
+		s := New(1, Options{
+			Site: 7, Config: active, RIB: rib.New(active), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
+		})
+		for now := mesh.Time(1); now < mesh.Time(10*time.Second); now = now.Add(50 * time.Millisecond) {
+			s.Advance(now)
+		}
+		if (network.sentCount > 0) != (level == config.LevelRoutes) {
+			t.Errorf("%d messages went to peers of feature level %d", network.sentCount, level)
 		}
 	}
 }

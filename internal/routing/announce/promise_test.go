@@ -1,6 +1,7 @@
 package announce_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -147,17 +148,21 @@ func TestOlderAnnouncementBeyondSplitDoesNotReturn(t *testing.T) {
 
 func TestRestartKeepsRoutesWithoutPeers(t *testing.T) {
 	f := newFixture(t, newInventory(8))
+	f.announce(6, newRoutes(0, 50))
+	f.RunFor(2 * time.Second)
 	f.announce(6, newRoutes(0, 100))
-	f.RunFor(10 * time.Second)
+	f.RunFor(300 * time.Millisecond)
 	f.split(func(site mesh.SiteID) bool { return site == 7 })
 	f.getNode(7).Restart(t)
 	f.getNode(6).Restart(t) // It has not read its routes yet, and must not withdraw them.
 	f.waitForConvergence(0)
-	f.RunFor(5 * time.Second)
+	f.RunFor(10 * time.Second)
+	f.storages[7].Storage.(*store.Memory).ClearRuntime() // a reboot
+	f.getNode(7).Restart(t)
 	f.waitForConvergence(0)
 
 	f.heal()
-	if err := f.storages[7].ReplaceFile("routes.bin", []byte("damaged")); err != nil {
+	if err := cmp.Or(f.storages[7].ReplaceFile("routes.bin", []byte("damaged")), f.storages[7].WriteMarker("routes.bin", []byte{0x82, 1})); err != nil {
 		t.Fatal(err)
 	}
 	f.getNode(7).Restart(t)

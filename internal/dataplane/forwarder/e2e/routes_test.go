@@ -138,8 +138,6 @@ func TestWithdrawalMovesOnlyItsPrefix(t *testing.T) {
 	m.expectSite("site-2", moved)
 	m.expectSite("site-1", established...)
 
-	// The client's stored routes must have the last change, which it writes at most every 5 s.
-	time.Sleep(6 * time.Second)
 	_ = m.client.daemon.stopWithSignal(os.Kill)
 	m.startDaemon(m.client)
 	m.waitForSite(movedIPv4, "site-1")
