@@ -107,3 +107,67 @@ slows every window, so lower `--workers` on a busy machine.
 
 In one run of `veltora` with 29,910 gateways, on 14 shared AMD EPYC cores, the rate was 0.09 times real time, with 17 GB of live memory and a peak of 42 GB.
 `GOMEMLIMIT` lowers the peak.
+
+## Speed with a data plane, at 3,000 gateways
+
+The aim was three times the speed of `ea1317e` in half its memory. **It was missed: about 1.2 times the speed at equal thread counts, in 70% of the memory.**
+All figures below are from a machine with three to four runnable threads for each core, so only runs that ran side by side are comparable.
+
+`main-job`, seed 102, 8 threads, took 2,143 CPU-s and 10.8 GB at `ea1317e`. With the default of 32 threads on 32 idle cores, seed 101, it took 3,507 to 3,837 CPU-s, 120 to 138 s and 10.1 to 10.4 GB (three runs).
+The excess is the threads that polled at the barrier.
+
+| Part, at 8 threads | CPU | Live heap, of 4.7 GB | |
+|---|--:|---|--:|
+| Data counters into the estimator and rate control, their reading included | 18% | The estimator's buckets | 29% |
+| Drawing data packets | 16% | Session ciphers | 11% |
+| Receiving packets | 18% | Rate control's paths | 9% |
+| Steering's tick | 11% | The estimator's paths, and the monitors | 13% |
+| Polling at the barrier | 8% | Simulated disks | 4% |
+| Sending probes | 5% | | |
+
+The hottest lines were each the first read of some object. Each pair of the next table ran side by side: `veltora` with a failed trunk and edits, 18 s, one run.
+
+| Change, alone | Gateways, threads | CPU-s without | With | Results | Verdict |
+|---|---|--:|--:|---|---|
+| Prefetch each layer's state for a batch of paths or packets, one pointer depth at a time | 608, 3 | 119 | 101 | Identical | Kept |
+| Prefetch the data plane model's streams, and count no bytes for their packets | 310, 2 | 58.0 | 51.5 | Identical | Kept |
+| Draw packets on read, with uneven spacing and a futex at the barrier | 608, 3 | 132 | 118 | Differ | Only the futex is kept; see below |
+| All that is kept, with `GOGC=25` and one allocation less in steering | 608, 4 | 134, in 1.90 GB | 112, in 1.33 GB | Identical | |
+| The same, with drawing on read | 608, 4 | 134 | 106 | Differ | Held back |
+
+With drawing on read, `main-job` (seed 101, 8 threads) took 1,524 CPU-s and 7.0 GB. Neither the wall time nor the CPU time at 32 threads was measured after the change.
+
+Prefetching also helps the daemon. Among 35 real processes on two cores that other jobs shared, a branch took 1.60% and 1.73% of a core without it, and 1.54% and 1.50% with it
+(alternating; none of the four runs was valid). The target of 0.7% is far off.
+
+### What failed
+
+- **The futex hung runs with several threads.** Its first version yielded only after a timeout. The collector's preemption signal interrupts the raw system call, where a goroutine cannot be preempted,
+  and on an idle machine the signal repeats sooner than the timeout. Dozens of runs on the busy machine never showed it; three of three on an idle one did. The waiter now yields after every return.
+- **Prefetching was expected to halve the time.** It gained 15%. The prefetch instructions themselves then take 11%, because they wait for the memory system, and each layer's map look-up by path still misses.
+
+### What stands in the way
+
+The profile is now flat: apart from prefetching, no function has more than 5%. With 101 gateways, whose state the shared cache could hold, a gateway still takes 0.4% of a core, against 0.7% with 3,000.
+So three times needs less work and not fewer misses. The largest item is that each path with flows has its counters read every 50 or 100 ms, and each reading goes into four sample series and rate control.
+Reading a healthy path less often, and keeping one record for a path instead of one in each of five layers, would help the real gateway as much. Half the memory needs smaller buckets, and a limiter that exists only while it limits.
+
+### Held back: uneven packets, and drawing on read
+
+Commits `7528a706` and `b346df6d` are complete, and `40a12100` reverts them. `git revert 40a12100` restores both. They change every seeded run, so they should land before work on routing, and before anything that acts on a silence in the data.
+
+- **Uneven spacing.** Packets form blocks of 1 to 8, by the path's flow count, and fall uniformly at random within their block. A table of 256 patterns lets the sender and the receiver agree in constant time.
+  One call then has gaps of 0 to 40 ms, which is more than a real call has. It was not compared with real packets.
+- **Drawing on read.** Each link remembers its states of the last 500 ms, so a path's packets are drawn when its counters are read, and not every 10 ms.
+
+The baseline is `ea1317e`'s routing under both models:
+
+| Avoidable time, critical / all | Even | Uneven |
+|---|---|---|
+| `main-job`, 3,000 gateways, seed 101 | 0.062% / 0.710% | 0.057% / 0.714% |
+| Its recovery from the busiest trunk, p50 / p99 | 1,402 / 2,116 ms | 1,421 / 2,119 ms |
+| Its control traffic of a branch | 183 kbit/s | 186 kbit/s |
+| The suite's five newest families, mean of 15 runs at 40 gateways | 0.208% / 1.57% | 0.204% / 1.53% |
+
+So that release does not depend on even spacing. One seeded test did change: `TestFlowsLeaveDegradedTrunkWithoutHerding` without redundancy had a p99 of 1,606 ms for seed 3, against its limit of 1,500.
+That limit is marginal under either model. Of seeds 1 to 8, two exceed it with even packets (1,888 and 1,607 ms), and one with uneven ones.
