@@ -77,3 +77,18 @@ func TestRefusedGrantDoesNotDelayAFailoverPastItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCriticalFlowsStartCopiesIntoAQueue(t *testing.T) {
+	redundantBulk := newPolicy(policy.Spec{Priority: new(policy.LowestPriority), Redundancy: new(policy.RedundancyAlways)})
+	for name, testCase := range map[string]struct {
+		policy         *policy.Policy
+		queueMs        float64
+		expectedSecond mesh.Path
+	}{"no queue": {redundantBulk, 0, isp}, "queue": {redundantBulk, 30, mesh.Path{}}, "critical": {voice, 30, isp}} {
+		states := paths{newPath(mpls, 10), newPath(isp, 40, withQueue(testCase.queueMs))}
+		decision, _ := newPlanner().AddSecondPath(now, &selector.Pair{Policy: testCase.policy, First: &states[0], Paths: states}, mesh.Decision{Path: mpls})
+		if decision.Second.Path != testCase.expectedSecond {
+			t.Errorf("%s: second path %v, expected %v", name, decision.Second.Path, testCase.expectedSecond)
+		}
+	}
+}

@@ -140,9 +140,9 @@ func (pair *Pair) computeRisk(second *Candidate) int {
 	return risk
 }
 
-// mayStartCopies reports whether more flows may send copies on second.
+// mayStartCopies reports whether more flows may send copies on second. Copies that add to a queue cause the loss that starts more.
 func (pair *Pair) mayStartCopies(second *PathState) bool {
-	return second.CopyState != mesh.CopiesFull && pair.maySendCopies(second)
+	return second.CopyState != mesh.CopiesFull && !isCongested(second, pair.Policy) && pair.maySendCopies(second)
 }
 
 // maySendCopies reports whether copies on second are worth their cost. While the first path is
