@@ -97,7 +97,8 @@ func (e *Estimator) GetTrunkQueue(now mesh.Time, uplink mesh.UplinkIndex) (growt
 // SetDataQueue takes the excess of the queue of a local uplink over its recent minimum. Unlike the growth over a recent mean,
 // it persists on a link that keeps filling and draining. It only ranks paths, so it is reported as less than any flow yields to.
 func (e *Estimator) SetDataQueue(uplink mesh.UplinkIndex, excessMs float64, oldestTime mesh.Time) {
-	const noiseMs, maxDelayMs = 1, 9
+	// A busy link varies by noiseMs on a healthy day, and reports of that would only add to the probes.
+	const noiseMs, maxDelayMs = 2, 9
 	excessMs = max(excessMs-noiseMs, 0)
 	delayMs := maxDelayMs * excessMs / (excessMs + maxDelayMs)
 	e.uplinks[uplink].dataQueue = groupEstimate{Interval: Interval{delayMs, delayMs, delayMs}, oldestTime: oldestTime}

@@ -1,0 +1,68 @@
+# Grants
+
+## The problem
+
+When the busiest trunk of `main-job` fails, demand is 95% to 105% of what remains, over a small trunk with about 10% of the spare capacity and a large one.
+Senders drew their target at random and were paced by random delays. The small trunk overflowed in the first 250 ms, before any report could direct
+them, and moving sooner made that worse. An earlier experiment had shown that knowing the spare capacities was the missing input.
+
+## The exchange
+
+The first design published one figure for each uplink to all peers. It needs the demand behind each level. A hub can infer that for a dead uplink, but not for
+a brownout, whose effect depends on each policy. And while only the first senders have noticed the fault, the level runs to the end, and admits all the
+later ones uncounted. So a sender states its demand, and gets its own figure: one uplink, a priority and a share. The request overlaps the test of the alternatives,
+which a failover needs anyway, and nothing is sent on a healthy day. The published design was not built.
+
+The price: a standby that copies on suspicion has no time for a request. Its hub would have to send the grant with its own notice of the silence.
+
+New flows and yielding flows do not ask. Grants for yielding flows were built, and were no better (1,242 against 1,152 avoidable flow-seconds, three seeds of a brownout):
+a step of the delay made them reserve the small trunk just before the critical flows arrived. Both follow the hub's queue in the probes instead.
+
+## Learning the spare capacity
+
+Simulated: `veltora` at scale 0.03 with 10 peers and `--hub-load 3000`, 14 s after the midwest `mpls` trunk fails. *Reversed* makes the cheapest alternative the large one, and
+*flat* has `queue_delay: 0ms`, as a real queue that shows nothing until it is full. Cells are avoidable flow-seconds of seeds 2 and 4. Seed 2 has more demand than capacity.
+
+| Flows leave from 0.7 s | Busy | Reversed | Flat |
+|---|--:|--:|--:|
+| `ea1317e` (from 1.2 s) | 1,892, 631 | | 3,205, 1,857 |
+| The ramp alone: each window doubles until a queue shows (commit `9771151e`) | 1,133, 790 | 949, 770 | |
+| **Windows in inverse proportion to the slope of delay against load** | 806, 401 | 764, 407 | 1,745, 1,662 before the last fix below |
+
+| Flows leave at `down` | Busy | Reversed | Flat |
+|---|--:|--:|--:|
+| Random delays | 616, 564 | 859, 1,536 | 1,655, 648 |
+| The ramp alone, first version | 1,455, 1,162 | | 2,314, 2,130 |
+| **Slopes** | 592, 208 | 615, 265 | 800, 715 |
+
+The rows were measured as the work went on, so each also has the smaller changes up to then. The ramp alone gives both trunks the same until one has a queue, which is a round (300 ms) too late.
+The slope is known sooner: the flows that begin and end in a healthy second show it roughly, and the first moves show it to within 10% or so. Only the ratio of the slopes matters much,
+so no model of the queue is needed. An earlier attempt (see [herding](herding.md)) extrapolated each headroom, and overstated it.
+
+Coordinated bursts were not built, because they would cost traffic on every healthy day. Nor was a relay's report of its trunk: in these scenarios the hub is that relay.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| Dividing the window among the uplinks of one request | A sender whose second alternative had not answered gave the first the window of all | Requests also name the uplinks that are still being measured |
+| Slopes on flat queues | Noise decided, and the uplink that had taken more looked better: 3,168 and 2,710 | A slow linear ramp until some queue responds |
+| The same, at that first response | The flat history made the full trunk's slope significant and still the smallest: 1,570 | The latest rise bounds the slope: 739 |
+| Grants for branches in the hub's region | Flows that needed no trunk were sent across two, which added 5% to the load | They need no grant |
+| A grant valid for 0.5 s | It was used after the hub had stopped expecting its load, and had granted the room again | 0.17 s |
+| The hub granting the rest of a demand by itself | Unused parts added up, and then moved at once | The sender asks again after each part |
+| Granting the fastest alternative at the start of a brownout | Critical flows without copies fill it by themselves. Their p99 rose from 1.2 s to 1.9 s | The others ask for it only after 0.45 s |
+| Yielding at one rate, to any queue that the priority tolerates | Two nearly full trunks exchanged their flows | A rate that follows the excess, and a target with under half the queue |
+
+## Results
+
+RESULTS
+
+## What stands in the way
+
+- **A round takes 300 to 350 ms:** the grant, the offer, its acknowledgement, the data, and a read of the counters every 100 ms. Three rounds move the whole load, so the last flows leave after
+  about 0.9 s. A first window from a better slope, or standby copies that can be undone, would save a round each.
+- **Flat queues are still overloaded by one window**, for 0.7 s in seed 4 above. Nothing passive can reveal their capacity.
+- **Where demand exceeds the capacity,** rate control holds a trunk at about 100%, which counts as overloaded a third of the time.
+- **Critical flows need no grant**, and can overload the small trunk by themselves. Without redundancy, one seed in six or so of a brownout has a few calls that wait 2 s for it to drain.
+- **With few paths the fit is noise.** One run with real packets and 12 branches gave the small trunk a third too much.
