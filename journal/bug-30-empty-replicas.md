@@ -49,9 +49,10 @@ The time is outside the snapshot, so mesh IDs stay reproducible. Files below lev
 `accept-local-version` at one replica used to pass for a recorded first group, and no longer does.
 
 **What remains.** A mesh whose five replicas lose every file and restart within 15 minutes of `init`, and hear no later version, begins at version 1 again.
+So does one whose clocks read that time at every boot, as from an image without a real-time clock. `TestEmptyReplicasWithinTheFoundingPeriodReuseNoVersionNumber` is the expected failure.
 The statement is then `init` itself. The old expected failure ran in exactly that period; its replacement keeps the fault, lets the period pass, and demands a refusal.
 
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
 `TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore, and fails likewise.
 `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber` was an expected failure, and `TestRestoreFoundsMeshWithoutItsBranches` covers its override.
-`TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber` was the last expected failure. `founding_test.go` in `replication` and `cli` covers the command.
+`TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber` was an expected failure too. `founding_test.go` in `replication` and `cli` covers the command.

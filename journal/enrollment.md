@@ -43,7 +43,14 @@ The Debian package was installed into an overlay of the root in a namespace, wit
 
 **Not measured:** 3,000 first boots, links with delay, and systemd itself. The lab has no planned sites yet.
 
+## Review
+
+An independent, model-made review by reading found no amplification, unbounded memory or reuse of a token. Fixed after it: one hub with a fast clock refused a token for good,
+and an enrolled or revoked site could hold four downloads for an hour.
+
 ## Open
 
 - A sender who has seen one handshake and can forge many source addresses uses up a hub's 100 handshakes a second. A cookie would end that.
 - An enrollment that commits in the second in which its token expires may be reported as expired by another hub. A new token repairs that.
+- A sender who has the tag's key can learn a hub's version, and a hub that answers "pending" for ever holds a machine until `--timeout`.
+- A replica that starts within 15 minutes of `init` keeps that permit until it joins a group or stops.

@@ -49,6 +49,8 @@ const (
 	StatusRefused
 	// StatusEnrolled accompanies a chunk.
 	StatusEnrolled
+	// StatusExpired means that the token has expired by this hub's clock, which may be wrong.
+	StatusExpired
 )
 
 // Response answers a handshake or a Request. A Request gets one for each chunk.

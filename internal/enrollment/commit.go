@@ -1,7 +1,6 @@
 package enrollment
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,26 +21,26 @@ const (
 // checkSession decides e by the hub's own version if it can. That is at least the version of the grant.
 // So a spent, cancelled or expired token costs the replicas nothing, and cannot spoil the edit of other machines.
 func (s *Server) checkSession(now mesh.Time, e *session) {
-	if e.stage >= stageDownloading {
+	if e.stage == stageFailed {
 		return
 	}
 	active := s.options.Plane.Config()
-	var err error
 	if e.checkedVersion != active.Version {
 		e.checkedVersion = active.Version
-		if active.HasEnrolled(e.enrollment) {
+		if !active.HasEnrolled(e.enrollment) {
+			if err := active.CheckEnrollment(e.enrollment); err != nil {
+				e.fail(newResponse(StatusRefused, err.Error()))
+			}
+		} else if e.stage < stageEnrolled {
 			e.stage, e.response = stageEnrolled, Response{}
-			return
 		}
-		err = active.CheckEnrollment(e.enrollment)
-	}
-	if e.stage == stageQueued {
-		err = cmp.Or(err, e.enrollment.Grant.CheckExpiry(s.options.ReadWallClock(), active.Site(s.options.Site).Name))
 	}
 	switch {
-	case err != nil:
-		e.fail(newResponse(StatusRefused, err.Error()))
-	case e.stage == stageAnswered && now >= e.versionDeadline:
+	case e.stage == stageQueued:
+		if err := e.enrollment.Grant.CheckExpiry(s.options.ReadWallClock(), active.Site(s.options.Site).Name); err != nil {
+			e.fail(newResponse(StatusExpired, err.Error()))
+		}
+	case (e.stage == stageAnswered || e.stage == stageDownloading) && now >= e.deadline:
 		e.fail(e.lateResponse)
 	}
 }
@@ -122,7 +121,7 @@ func (s *Server) finishBatch(now mesh.Time, batch []*session, result replication
 }
 
 func (e *session) awaitVersion(deadline mesh.Time, lateResponse Response) {
-	e.stage, e.versionDeadline, e.lateResponse = stageAnswered, deadline, lateResponse
+	e.stage, e.deadline, e.lateResponse = stageAnswered, deadline, lateResponse
 }
 
 // newLeaderRefusal leaves a spent token to a hub whose version shows who spent it: it may have been the same machine.

@@ -25,6 +25,9 @@ const (
 	snapshotInterval = 500 * time.Millisecond
 	// maxDownloadCount serves machines in order. If all shared the rate, each would finish late, with a version that is long outdated.
 	maxDownloadCount = 64
+	// A download that is slower than minDownloadRate, after downloadGraceTime, gives way to the next.
+	minDownloadRate   = 64 * units.Kbit
+	downloadGraceTime = 30 * time.Second
 	// No version is encoded while the downloads in progress hold maxRetainedBytes of distinct ones.
 	maxRetainedBytes = 16 << 20
 
@@ -63,37 +66,44 @@ func (s *Server) startDownloads(now mesh.Time) {
 	if !slices.ContainsFunc(s.sessions, func(e *session) bool { return e.stage == stageEnrolled }) {
 		return
 	}
-	downloadCount, retainedBytes := s.measureDownloads()
+	isDownloading, retainedBytes := s.listDownloads()
 	// The cached version is renewed even if it could serve those that wait, so that their gateways start near the newest.
 	if retainedBytes < maxRetainedBytes && s.snapshot.version != s.options.Plane.Config() {
 		s.encodeSnapshot(now)
 	}
 	for _, e := range s.sessions {
 		switch {
-		case downloadCount >= maxDownloadCount:
+		case len(isDownloading) >= maxDownloadCount:
 			return
-		case e.stage != stageEnrolled:
+		case e.stage != stageEnrolled || isDownloading[e.enrollment.Grant.Site]:
 		case s.snapshot.version != nil && s.snapshot.version.HasEnrolled(e.enrollment):
-			e.stage, e.download = stageDownloading, s.snapshot.download
-			downloadCount++
+			e.startDownload(now, s.snapshot.download)
+			isDownloading[e.enrollment.Grant.Site] = true
 		case s.options.Plane.GetSnapshotEncoder() == nil:
 			e.fail(newResponse(StatusBlocked, "the enrollment has committed, but this hub has no signed version with its key"))
 		}
 	}
 }
 
-func (s *Server) measureDownloads() (count, retainedBytes int) {
-	isCounted := map[*byte]bool{}
+func (e *session) startDownload(now mesh.Time, download []byte) {
+	e.stage, e.download = stageDownloading, download
+	e.deadline = now.Add(downloadGraceTime + time.Duration(8*float64(len(download))/float64(minDownloadRate)*float64(time.Second)))
+	e.lateResponse = newResponse(StatusBlocked, fmt.Sprintf("the download was slower than %v", minDownloadRate))
+}
+
+// listDownloads returns the names of the sites that have a download, which is at most one each, and the size of the distinct ones.
+func (s *Server) listDownloads() (isDownloading map[string]bool, retainedBytes int) {
+	isDownloading, isCounted := map[string]bool{}, map[*byte]bool{}
 	for _, e := range s.sessions {
 		if e.stage != stageDownloading {
 			continue
 		}
-		if count++; !isCounted[&e.download[0]] {
+		if isDownloading[e.enrollment.Grant.Site] = true; !isCounted[&e.download[0]] {
 			isCounted[&e.download[0]] = true
 			retainedBytes += len(e.download)
 		}
 	}
-	return count, retainedBytes
+	return isDownloading, retainedBytes
 }
 
 func (s *Server) encodeSnapshot(now mesh.Time) {

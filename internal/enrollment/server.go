@@ -91,10 +91,10 @@ type session struct {
 	response       Response // until stageDownloading
 	checkedVersion uint64
 	maxBatchSize   int
-	// In stageAnswered, the session fails with lateResponse unless the hub's version decides it by versionDeadline.
-	versionDeadline mesh.Time
-	lateResponse    Response
-	download        []byte // in stageDownloading
+	// A session that is still in stageAnswered or stageDownloading at deadline fails with lateResponse.
+	deadline     mesh.Time
+	lateResponse Response
+	download     []byte // in stageDownloading
 }
 
 // NewServer returns a Server without sessions.
@@ -153,7 +153,9 @@ func newResponse(status Status, reason string) Response {
 	return Response{Status: status, Reason: strings.ToValidUTF8(reason[:min(len(reason), maxReasonLength)], "")}
 }
 
-func (e *session) fail(response Response) { e.stage, e.response = stageFailed, response }
+func (e *session) fail(response Response) {
+	e.stage, e.response, e.download = stageFailed, response, nil
+}
 
 func (s *Server) openSession(now mesh.Time, key sessionKey, packet wire.EnrollmentPacket) error {
 	active := s.options.Plane.Config()
@@ -208,6 +210,7 @@ func (s *Server) answerRequest(now mesh.Time, e *session, packet wire.Enrollment
 	if err != nil {
 		return err
 	}
+	waitTime := now.Sub(e.requestTime)
 	e.requestTime = now
 	switch {
 	case len(request.Chunks) > MaxRequestedChunks:
@@ -217,6 +220,9 @@ func (s *Server) answerRequest(now mesh.Time, e *session, packet wire.Enrollment
 	case e.stage == stageDownloading && s.admitChunks(now, e.uplink, len(request.Chunks)):
 		s.sendChunks(e, request.Chunks)
 	default:
+		if e.stage == stageDownloading {
+			e.deadline = e.deadline.Add(waitTime) // the hub's own limit must not end a download
+		}
 		s.sendPacket(e, e.channel.sealMessage(encodeMessage(e.response)))
 	}
 	return nil

@@ -189,6 +189,30 @@ func TestDownloadsAreServedInOrderAndWithinTheirLimit(t *testing.T) {
 	h.expectStatus(last, StatusEnrolled)
 }
 
+func TestDownloadEndsWhenItIsTooSlowOrItsSiteIsRevoked(t *testing.T) {
+	h := newTestHub(t)
+	machines := h.openSessions(2)
+	duplicate := h.newMachine(9, 6, tokenKey)
+	h.expectStatus(duplicate, StatusPending)
+	h.runFor(scanInterval)
+	h.commitEdit()
+	next, err := h.active.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, "delete site site-7")})
+	h.checkNoError(err)
+	h.runFor(time.Second)
+	h.expectStatus(machines[1], StatusEnrolled)
+	h.active = next
+	h.runFor(scanInterval)
+	h.expectStatus(machines[1], StatusRefused)
+	for h.sessions[0].deadline.Sub(h.now) > time.Second {
+		h.expectStatus(machines[0], StatusEnrolled)
+		h.expectStatus(duplicate, StatusPending)
+		h.runFor(time.Second)
+	}
+	h.runFor(2 * time.Second)
+	h.expectStatus(machines[0], StatusBlocked)
+	h.expectStatus(duplicate, StatusEnrolled)
+}
+
 func TestRefusedEditIsSplitUntilItsCauseIsAlone(t *testing.T) {
 	h := newTestHub(t)
 	machines := h.openSessions(4)
@@ -240,7 +264,8 @@ func TestInvalidEnrollmentsGetNoSessionAndNoLargerAnswer(t *testing.T) {
 	next, err := h.active.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, "cancel tokens site-7")})
 	h.checkNoError(err)
 	h.active = next
-	for _, m := range []machine{expired, forged, cancelled} {
+	h.expectStatus(expired, StatusExpired)
+	for _, m := range []machine{forged, cancelled} {
 		h.expectStatus(m, StatusRefused)
 	}
 	if h.runFor(time.Second); len(h.sessions) > 0 || len(h.submitted) > 0 {

@@ -1,11 +1,13 @@
 package replication_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func (n *node) foundGroup() (hasGroup bool, err error) {
@@ -29,6 +31,17 @@ func TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber(t *testing.T) {
 			t.Errorf("%d sites: result %+v after the restore, expected a version above 2", siteCount, result)
 		}
 	}
+}
+
+func TestEmptyReplicasWithinTheFoundingPeriodReuseNoVersionNumber(t *testing.T) {
+	c := newCluster(t, 5)
+	c.nodes[0].commitEdits(1)
+	c.wipeReplicasAlone()
+	var violation error
+	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version == 2 {
+		violation = errors.New("a second edit was acknowledged as version 2, expected a refusal or a higher version")
+	}
+	knownbug.ExpectFailure(t, 30, violation)
 }
 
 func TestAcceptedLocalVersionDoesNotFoundGroup(t *testing.T) {

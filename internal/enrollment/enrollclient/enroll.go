@@ -31,6 +31,9 @@ const (
 // ErrRefused is wrapped by the error for an enrollment that will never apply.
 var ErrRefused = errors.New("refused")
 
+// expiryError is one hub's opinion that the token has expired.
+type expiryError struct{ error }
+
 // ErrPortInUse is wrapped by the error for an uplink whose port another process has bound. Waiting would not help.
 var ErrPortInUse error = syscall.EADDRINUSE
 
@@ -49,9 +52,20 @@ type Options struct {
 // It tries the token's hubs in turn until the enrollment is refused or ctx is done.
 func Enroll(ctx context.Context, options Options) (*config.Config, error) {
 	request := options.Token.Grant.SignEnrollment(options.Token.Key, options.Key.Public())
-	for contacts, index := options.Token.listContacts(), 0; ; index++ {
+	contacts, firstExpiryIndex := options.Token.listContacts(), -1
+	for index := 0; ; index++ {
 		a := attempt{Options: options, contact: contacts[index%len(contacts)]}
 		version, err := a.run(ctx, request)
+		// One hub's clock may be wrong. So an expiry is final once a second hub agrees, or every other contact has been tried.
+		if _, isExpired := errors.AsType[expiryError](err); isExpired {
+			if firstExpiryIndex < 0 {
+				firstExpiryIndex = index
+			}
+			if a.contact.hub != contacts[firstExpiryIndex%len(contacts)].hub || index-firstExpiryIndex >= len(contacts) {
+				return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+			}
+			continue
+		}
 		switch {
 		case err == nil || errors.Is(err, ErrRefused) || errors.Is(err, ErrPortInUse):
 			return version, err
@@ -146,6 +160,8 @@ func (a *attempt) handleResponse(response enrollment.Response) error {
 		return nil
 	case enrollment.StatusRefused:
 		return fmt.Errorf("%w: %s", ErrRefused, response.Reason)
+	case enrollment.StatusExpired:
+		return expiryError{errors.New(response.Reason)}
 	case enrollment.StatusEnrolled:
 		if a.chunks == nil && response.ChunkCount <= maxChunkCount {
 			a.chunks = make([][]byte, response.ChunkCount)
