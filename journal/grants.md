@@ -27,7 +27,7 @@ Simulated: `veltora` at scale 0.03 with 10 peers and `--hub-load 3000`, 14 s aft
 |---|--:|--:|--:|
 | `ea1317e` (from 1.2 s) | 1,892, 631 | | 3,205, 1,857 |
 | The ramp alone: each window doubles until a queue shows (commit `9771151e`) | 1,133, 790 | 949, 770 | |
-| **Windows in inverse proportion to the slope of delay against load** | 806, 401 | 764, 407 | 1,745, 1,662 before the last fix below |
+| **Windows in inverse proportion to the slope of delay against load** | 806, 401 | 764, 407 | 1,745, 1,662 before the latest rise bounded the slope |
 
 | Flows leave at `down` | Busy | Reversed | Flat |
 |---|--:|--:|--:|
@@ -36,7 +36,7 @@ Simulated: `veltora` at scale 0.03 with 10 peers and `--hub-load 3000`, 14 s aft
 | **Slopes** | 592, 208 | 615, 265 | 800, 715 |
 
 The rows were measured as the work went on, so each also has the smaller changes up to then. The ramp alone gives both trunks the same until one has a queue, which is a round (300 ms) too late.
-The slope is known sooner: the flows that begin and end in a healthy second show it roughly, and the first moves show it to within 10% or so. Only the ratio of the slopes matters much,
+The slope is known sooner: the flows that begin and end in a healthy second show it roughly, and the first moves show it clearly. Only the ratio of the slopes matters much,
 so no model of the queue is needed. An earlier attempt (see [herding](herding.md)) extrapolated each headroom, and overstated it.
 
 Coordinated bursts were not built, because they would cost traffic on every healthy day. Nor was a relay's report of its trunk: in these scenarios the hub is that relay.
@@ -56,13 +56,36 @@ Coordinated bursts were not built, because they would cost traffic on every heal
 
 ## Results
 
-RESULTS
+Simulated, on reporting seeds, one run each, with no violation. The new side also has the single failure deadline, which lets flows leave from 0.7 s, and
+[ranked classes](sparing-small-classes.md). It is commit `83cb0c5b`, or `1e222074` for the three small runs of `main-job`.
+
+| | `ea1317e` | With grants |
+|---|--:|--:|
+| `main-job`, 3,000 gateways, seed 101: avoidable %, all / critical | 0.710 / 0.062 | 0.462 / 0.059 |
+| Overload after the busiest trunk fails, ms | 700 | 0 |
+| Recovery from it, p50 / p99, ms | 1,402 / 2,116 | 928 / 1,451 |
+| `main-job`, scale 0.03, `--hub-load 3000`, seeds 101, 103 and 105: avoidable %, all | 1.54, 0.95, 2.71 | 0.66, 0.64, 1.69 |
+| The same, critical | 0.086, 0.052, 0.065 | 0.065, 0.061, 0.065 |
+| The same, overload in ms | 2,620, 0, 4,670 | 2,180, 860, 4,880 |
+| `herd`, scale 0.03, seed 101: avoidable %, all / critical | 1.86 / 0.020 | 1.31 / 0.028 |
+| Its overload in s, and swing in % | 35.4, 12.6 | 33.0, 16.8 |
+| `herd-small-flows`, likewise: avoidable % | 10.3 / 0.020 | 4.4 / 0.050 |
+| Its overload and swing | 18.9, 3.8 | 9.6, 4.1 |
+
+The small `main-job` has 0.58 of the avoidable time, and misses the target of half. Of the rest, 60% is time on the dead path, mostly the wait before flows may leave. Both
+herds, whose demand is about the capacity, miss on swing and on critical time; the latter is latency and loss at the peaks of a queue, and was not traced further.
+
+Ten families of the suite (40 gateways, three tuning seeds, `8ed6e388`) score 0.86 of the saved baseline for all flows and 0.83 for critical ones. Only `cellular-failover` is worse, by 8% and 11%.
+A healthy day at scale 0.03, seeds 101 and 103, has no move, and the same control traffic and hub CPU time as with `--disable grants`, within 1%.
+
+With real packets (13 gateways on one busy machine, one run each), the hub's grants moved priority 3 first and the last flow after 1.7 s, against 2.1 s without them. The small trunk
+was overloaded for 0.6 s, against 0, and the avoidable time was 130 flow-seconds against 118.
 
 ## What stands in the way
 
 - **A round takes 300 to 350 ms:** the grant, the offer, its acknowledgement, the data, and a read of the counters every 100 ms. Three rounds move the whole load, so the last flows leave after
   about 0.9 s. A first window from a better slope, or standby copies that can be undone, would save a round each.
 - **Flat queues are still overloaded by one window**, for 0.7 s in seed 4 above. Nothing passive can reveal their capacity.
-- **Where demand exceeds the capacity,** rate control holds a trunk at about 100%, which counts as overloaded a third of the time.
-- **Critical flows need no grant**, and can overload the small trunk by themselves. Without redundancy, one seed in six or so of a brownout has a few calls that wait 2 s for it to drain.
-- **With few paths the fit is noise.** One run with real packets and 12 branches gave the small trunk a third too much.
+- **Where demand exceeds the capacity,** rate control holds a trunk at about 100%, which often counts as overloaded.
+- **Critical flows need no grant**, and can overload the small trunk by themselves. Without redundancy, a few calls whose only alternative it is then wait up to 2 s, in some seeds of a brownout.
+- **With few paths the fit is noisy,** which probably explains the run with real packets.

@@ -98,3 +98,5 @@ the tail is not fixed: about one seed in five misses at this size. Next to try: 
 
 A larger sample settled whether to keep the half rate. On seeds 65 to 256 it missed 39 times, against 40 without it, and its
 mean p99 differed by 28 ± 43 ms (standard error). It does shorten `overload_ms`, by 142 ± 39 from 1,235, for 2% more avoidable time of all flows. It stays for that.
+
+A hub now does hand them out, on request: see [grants](grants.md).
