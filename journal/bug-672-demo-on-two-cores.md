@@ -28,6 +28,11 @@ The gateways of a core now together have the weight of one thread of the lab, wh
 The limits of a valid run are unchanged. A gateway that waits for a core is still recorded as a disturbance, and its lateness still counts in the figures.
 Spreading the first flows gained nothing, and single-threaded hubs would have left their threads untested on small machines.
 
+## Result
+
+On two cores of its own, beside a machine under heavy load, the demo passed ten times of ten with this change, with at most 157 late packets in a run. It passed four of four at `ebc0213b`.
+A branch takes 1.1% to 1.2% of a core there, without a data plane.
+
 ## What remains
 
 Three quarters of the demo's 12,000 packets a second are probes between its ten relays, which measure every tunnel in every tick.
