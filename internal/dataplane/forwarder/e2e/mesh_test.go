@@ -119,7 +119,7 @@ func (m *testMesh) startDaemons() {
 		m.startDaemon(site)
 	}
 	// A genesis file of an earlier feature level does not state that the mesh is new.
-	if first := m.sites[1]; first.program == "" && m.featureLevel < config.MaxFeatureLevel {
+	if first := m.sites[1]; !first.runsPreviousRelease() && m.featureLevel < config.MaxFeatureLevel {
 		waitUntil(m.tb, "the founding command", func() bool {
 			_, isSuccess := m.tryCommand(first, "replica found")
 			return isSuccess

@@ -105,12 +105,17 @@ func (m *testMesh) writeSettings(site *testSite) string {
 	return path
 }
 
+// runsPreviousRelease takes the program of the flag gateway for that release if the flag feature-level is below this one's.
+func (s *testSite) runsPreviousRelease() bool {
+	return s.program != "" || s.id%2 == 0 && *evenProgram != "" || *gatewayProgram != "" && *featureLevel < uint(config.MaxFeatureLevel)
+}
+
 func (m *testMesh) startDaemon(site *testSite) {
 	program := cmp.Or(site.program, m.program)
 	if site.id%2 == 0 {
 		program = cmp.Or(*evenProgram, program)
 	}
-	if program != m.program || config.FeatureLevel(*featureLevel) < config.LevelAddressSpace && *gatewayProgram != "" {
+	if site.runsPreviousRelease() {
 		delete(site.settings, "lan") // The previous release refuses it, and the next start migrates.
 	}
 	daemon := site.gateway.startScript("exec %s %q run --config %q", site.commandPrefix, program, m.writeSettings(site))
