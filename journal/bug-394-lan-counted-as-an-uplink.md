@@ -23,3 +23,5 @@ A former LAN is released when the port takes another route ([bug 401](bug-401-la
 Under a hub's default route, its own DNS and SSH then use the mesh. Refusing every wildcard port at start would have stopped unambiguous hosts too.
 
 **Tests.** `TestNoCleartextWhileAWildcardPortTakesTheLANsDefaultRoute` (real IPv4 and IPv6 packets) and `TestNamingTheInterfaceReleasesALANThatWasPreferredAtTheFirstStart` failed without the fix.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -10,3 +10,5 @@
 
 **Test.** `TestPreferredDefaultRouteMakesAnUplinkOfAWildcardPortWhateverItsAddress` failed without the fix.
 So does `TestNoCleartextThroughAWildcardPortsUplinkWithAnAddressOfTheSite`, with real IPv4 and IPv6 packets.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

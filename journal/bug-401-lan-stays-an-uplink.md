@@ -13,3 +13,5 @@ During the outage it has the restrictions of both roles, and readiness asks for 
 
 **Test.** `TestDefaultRouteThroughTheLANMakesItNoUplinkOfAWildcardPort` failed without the fix. Its expected failure demanded that the LAN stay a LAN during the outage,
 which is the guess that bug 400 disproved. It now demands the refusal, no exemption, and the release. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

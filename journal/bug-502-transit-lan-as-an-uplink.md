@@ -12,3 +12,5 @@ An address on an interface with routes, such as a point-to-point link, is no loo
 **Cost.** The LAN still gets no decrypted packet while the carrier's routes are missing, and readiness reports that. It now ends by itself.
 
 **Test.** The cases without announcements of `TestInterfacesOfAPortOnALoopbackAddress`. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -13,3 +13,5 @@ A former LAN that only a default route made an uplink is released when the carri
 
 **Test.** `TestInterfacesOfAPortOnALoopbackAddress` failed without the fix. So did the case "routes for both sites" of `TestNoCleartextThroughTheCarrierOfAPortOnALoopbackAddress`,
 with real packets of each IP version. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

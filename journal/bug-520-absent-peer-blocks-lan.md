@@ -9,3 +9,5 @@
 **Fix.** A known LAN's default route counts only if no other interface leads to a peer. A transit link is known once a pass has seen it as a LAN.
 
 **Test.** `TestLANOfALoopbackPortOutlastsFaultsElsewhere` failed without the fix. The script passes. No tester has seen the fix.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

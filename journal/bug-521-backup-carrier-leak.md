@@ -10,3 +10,5 @@
 
 **Tests.** `TestBackupCarrierOfALoopbackPortIsAnUplink` failed without the fix. So did `TestNoCleartextThroughTheBackupCarrierOfAPortOnALoopbackAddress`, with about 50 real packets of each IP version.
 The script passes. The cost is [bug 532](bug-532-second-transit-link.md).
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -9,3 +9,5 @@
 **Fix.** Only endpoints of the port's address family count.
 
 **Test.** `TestEndpointOfTheOtherFamilyMakesNoUplink` failed without the fix. The script passes. No tester has seen the fix.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -13,3 +13,5 @@ A first fix kept a former LAN only if it had the best route into the site, which
 **Cost.** One optional field in the guard file, which older releases ignore. If the carrier's routes are missing too, a LAN with the best default route is cut off until they are back.
 
 **Tests.** The two cases of `TestLANOfALoopbackPortOutlastsFaultsElsewhere` without the LAN's route, and `TestFormerLANThatLeadsToPeersIsAnUplinkWhileTheLoopbackAddressIsMissing`, failed with only the first fix.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -33,4 +33,6 @@ In the other it is the link to the site's router, the remaining peers' routes ar
 The leak is the graver harm, but it needs a carrier's wrong route at one moment, while bug 520 follows from an ordinary fault elsewhere.
 Nor would an undo end the leak: a backup carrier that leads to no peer has the same remainder ([bug 534](bug-534-backup-carrier-stays-a-lan.md)), and had it before that fix.
 
-`TestCarrierThatAnnouncedTheSiteBeforeItsDefaultRouteIsAnUplink` has the expected failure.
+## Closed
+
+The setting `lan` [replaced the inference](declared-guard.md). `TestOnlyTheSettingDecidesTheRoleBesideALoopbackPort` has both executions.

@@ -17,4 +17,6 @@ One with a backup route for the site, or with a summary, delivered 0 of 10 datag
 In the other it leads to the backup carrier of bug 521, and must get none. The addresses and routes are the same. So are those of a router's summary, and of a carrier's summary while the LAN is down.
 The drop is chosen. Readiness names `forwarder.cleartext_routes`, and an entry there permits the link.
 
-`TestBackupTransitLinkOfALoopbackPortDelivers` has the expected failure, and checks the setting.
+## Closed
+
+The setting `lan` [replaced the inference](declared-guard.md). `TestOnlyTheSettingDecidesTheRoleBesideALoopbackPort` has both executions.

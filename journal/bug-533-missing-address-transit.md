@@ -13,3 +13,5 @@ While the address is missing no new transit link is recorded, and the rule of [b
 **Cost.** A carrier that is moved to a former LAN's interface, and announces the site's prefix, counts as an uplink only once that interface has the uplink's address.
 
 **Tests.** `TestTransitLinkOutlastsAMissingAddress` failed without the fix. `TestCarrierOfAMissingAddressIsAnUplink` checks that carriers still count. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -7,3 +7,5 @@
 **Cause and fix.** Those of [bug 531](bug-531-carrier-stays-a-lan.md), whose remainder applies too: such a carrier counts as a LAN again whenever it has the best route into the site.
 
 **Test.** `TestBackupCarrierThatHadTheOnlyRouteIntoTheSiteIsAnUplink` failed without the fix. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

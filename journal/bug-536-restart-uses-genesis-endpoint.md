@@ -9,3 +9,5 @@
 **Fix.** That of bug 533.
 
 **Test.** `TestTransitLinkOutlastsARestartWithAnOldEndpoint` failed without the fix. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

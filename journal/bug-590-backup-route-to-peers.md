@@ -9,3 +9,5 @@
 **Fix.** Another route for the same prefix does too, unless it uses a LAN. A carrier with no such route and no default route in the main table is still found only when it takes over.
 
 **Tests.** The case "route to the peers" of `TestNoCleartextThroughTheBackupCarrierOfAPortOnALoopbackAddress` failed without the fix. `TestBackupRouteToThePeersMakesNoUplinkOfALAN` covers the exception.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -10,3 +10,5 @@
 so it also outlasts a bridge without routes, and a missing address. A bridge with neither a port nor a router at the very first start still has the limit of [bug 532](bug-532-second-transit-link.md).
 
 **Test.** All three cases of `TestTransitLinkWithASummaryOutlastsFaultsOfABridgedUplink` failed without the fix. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

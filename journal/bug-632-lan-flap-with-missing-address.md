@@ -9,3 +9,5 @@
 **Fix.** Such a LAN is released as soon as it leads to the site again.
 
 **Tests.** `TestLANAddressFlapsWhileAnUplinksAddressIsMissing`, and the case "routes flap during it" of `TestTransitLinkOutlastsAMissingAddress`, failed without the fix. The script passes.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -10,3 +10,5 @@
 Each pass still reads the whole table from the kernel, so its churn costs as much CPU as that of the main table.
 
 **Tests.** `TestLateRouteOfALoopbackPortsSourceTableMakesAnUplink` failed with neither polling nor those notifications. `TestSourceTableKeepsOnlyTheRoutesToEndpoints` covers the filter.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

@@ -9,3 +9,5 @@
 **Fix.** Once more than 64 are absent, those are forgotten. That fails closed: a forgotten one is judged like a new interface.
 
 **Test.** `TestNamesOfDeletedLANsAreLimited` failed without the fix. The tester's script demands that none of 20 names stay, which the limit does not do.
+
+The setting `lan` has since [replaced this inference](declared-guard.md), and its unit tests.

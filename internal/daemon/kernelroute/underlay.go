@@ -90,7 +90,7 @@ func (h *hostState) describeUnderlay(active *config.Config, inventory Inventory)
 				"renumber one of them", subnet, link.Name, remoteOverlaps[0])
 		}
 		underlay.Subnets = append(underlay.Subnets, subnet)
-		overlaps = slices.Concat(overlaps, remoteOverlaps, h.listLANOverlaps(subnet, inventory))
+		overlaps = slices.Concat(overlaps, remoteOverlaps, listPermittedOverlaps(subnet, active), h.listLANOverlaps(subnet, inventory))
 	}
 	slices.Sort(underlay.Interfaces)
 	slices.Sort(underlay.TunnelPorts)
@@ -111,6 +111,19 @@ func listRemoteOverlaps(subnet netip.Prefix, active *config.Config, inventory In
 		known, owner, _ := active.LookupRoute(prefix)
 		if prefix.Bits() >= subnet.Bits() || known == prefix && !slices.ContainsFunc(active.ListDestinationSites(owner), active.IsHub) {
 			overlaps = append(overlaps, prefix)
+		}
+	}
+	return overlaps
+}
+
+// listPermittedOverlaps returns the ranges that overlap subnet, and in which a site may announce a route at any time.
+// They are not reported, because such a range is commonly much larger than its routes.
+func listPermittedOverlaps(subnet netip.Prefix, active *config.Config) (overlaps []netip.Prefix) {
+	for site := range active.InstalledSites() {
+		for _, prefix := range site.PermittedPrefixes {
+			if prefix.Overlaps(subnet) && !config.IsDefaultRoute(prefix) {
+				overlaps = append(overlaps, prefix)
+			}
 		}
 	}
 	return overlaps

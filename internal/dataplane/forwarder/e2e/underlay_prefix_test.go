@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"net/netip"
 	"os"
 	"regexp"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
 )
 
 // uplinkSettings are the ways in which the client's settings can bind its uplinks.
@@ -13,8 +16,13 @@ var uplinkSettings = map[string]string{
 	"wildcard":           `[{name: mpls, listen: "198.18.6.2:7471"}, {name: isp, listen: "0.0.0.0:7470"}]`,
 }
 
+// newMeshWithClientUplinks gives the variant "interface" an address space, which contains the underlay, and the others none.
 func newMeshWithClientUplinks(t *testing.T, uplinks string) *testMesh {
-	m := newMesh(t, meshOptions{lacksAddressSpace: true})
+	m := newMesh(t, meshOptions{lacksAddressSpace: uplinks != uplinkSettings["interface"], editInventory: func(inventory *config.InventorySpec) {
+		if inventory.AddressSpace != nil {
+			inventory.AddressSpace = append(inventory.AddressSpace, netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("2001:db8:18::/47"))
+		}
+	}})
 	m.client.settings["uplinks"] = uplinks
 	m.client.gateway.runScript("ip route add default via 198.19.6.1") // metric 0, as dhclient installs it
 	return m

@@ -1,0 +1,23 @@
+package e2e
+
+import (
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+)
+
+func TestLeaseThatOverlapsALearnedPrefixLeaksNothing(t *testing.T) {
+	t.Parallel()
+	m := newRouteMesh(t, func(site *config.SiteSpec) { site.PermittedPrefixes = parsePrefixList("10.64.0.0/16 fd00:64::/32") })
+	m.sites[1].settings["routes"] = "{import_table: 100}"
+	m.startDaemons()
+	m.waitForSite(stableIPv4, "site-1")
+	m.countCleartext()
+	// With static neighbors, a packet reaches the underlay although nothing there has its address.
+	m.client.gateway.runScript(`for address in %s %s; do ip neighbor replace $address lladdr "%s" dev isp; done
+		ip address add 10.64.2.3/24 dev isp; ip address add fd00:64::3/64 dev isp`,
+		stableIPv4, stableIPv6, m.underlay.runScript(`printf %%s $(ip link show dev isp6 | awk '/link.ether/ {print $2}')`))
+	m.waitUntilGuardHas(m.client, "fd00:64::3")
+	m.client.gateway.startStreams(stableIPv4, stableIPv6)
+	m.checkNoCleartext("from the lease's address")
+}
