@@ -4,7 +4,7 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 # These packages test the single-threaded core in virtual time, where the race detector only costs time.
 # The simulator's tests run the same core on many threads, with the race detector.
-SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway ./internal/lab/suite/... ./internal/lab/figures
+SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/routing/announce ./internal/gateway ./internal/lab/suite/... ./internal/lab/figures
 # These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and elections, so the
 # packages of a group run one at a time. The last two groups create network namespaces, which all share one lock of the kernel.
 LOOPBACK_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./cmd/pathmesh/upgrade ./audit

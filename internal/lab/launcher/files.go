@@ -83,7 +83,8 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel, Forwarder: forwarderSettings{Enabled: l.options.Forwarder},
 		TickInterval: units.Duration(l.options.TickInterval), IdleProbeInterval: units.Duration(l.options.IdleProbeInterval),
 	}
-	if l.options.Forwarder {
+	// The previous release refuses the setting, and an upgrade from it needs none.
+	if l.options.Forwarder && l.options.PreviousBinary == "" {
 		file.LANs = []struct{}{} // The applications' addresses are on the loopback interface.
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureGrants) {
