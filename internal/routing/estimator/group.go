@@ -67,7 +67,7 @@ type memberLoss struct {
 // isSteady reports whether a large group may keep its estimate, because the loss of all its packets has hardly changed since.
 // A hub on ordinary lossy lines would otherwise spend a quarter of its time on attributing the same loss again.
 func (g *lossGroup) isSteady(now mesh.Time) bool {
-	const minMemberCount, maxChange, maxAge = 64, 0.15, 500 * time.Millisecond
+	const minMemberCount, maxChange, maxAge = 8, 0.15, 500 * time.Millisecond
 	if len(g.lossyMembers) < minMemberCount {
 		return false
 	}

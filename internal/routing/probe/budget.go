@@ -15,6 +15,8 @@ const (
 	burstPerPath = 40
 	// minBudgetPathCount is the path count that a gateway with fewer paths is budgeted for.
 	minBudgetPathCount = 100
+	// maxBudgetPathsPerPeer keeps the paths that a search adds from raising its own budget.
+	maxBudgetPathsPerPeer = 3
 
 	// schedulingMargin is the timer and scheduling latency of two healthy hosts.
 	schedulingMargin = 20 * time.Millisecond

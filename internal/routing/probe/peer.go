@@ -219,7 +219,10 @@ func (p *Shard) HandlePeerReady(now mesh.Time, site mesh.SiteID, sessionTime mes
 	}
 	for _, monitor := range peer.monitors {
 		isNeeded := monitor.getLocalRate(now) != RateNone || now.Sub(monitor.lastTestTime) < mesh.MaxRoundTripAge
-		if monitor.state != StateAlive && isNeeded {
+		// A tunnel that opens is of no use to a relayed path whose request has left in this session.
+		hasLeft := monitor.Path.IsRelayed() && !monitor.isInUse() && monitor.isTesting() &&
+			monitor.lastSendTime >= max(sessionTime, monitor.lastTestTime)
+		if monitor.state != StateAlive && isNeeded && !hasLeft {
 			p.Retest(now, monitor)
 		}
 	}

@@ -154,7 +154,7 @@ func (p *Shard) SetConfig(now mesh.Time, next *config.Config) {
 
 // StartTick begins the routine work of the tick that was scheduled for tickTime. ContinueTick does it.
 func (p *Shard) StartTick(tickTime mesh.Time) {
-	p.budget.refill(tickTime.Sub(p.tickTime), len(p.monitors))
+	p.budget.refill(tickTime.Sub(p.tickTime), min(len(p.monitors), maxBudgetPathsPerPeer*len(p.peers)))
 	p.tickTime, p.tickCursor = tickTime, 0
 }
 

@@ -102,12 +102,13 @@ type Search uint8
 
 // The needs, in rising order.
 const (
-	SearchNone       Search = iota
-	SearchBetter            // a path delivers, but none meets the SLA
-	SearchDetour            // likewise, and the home relays probably share the fault
-	SearchUndrained         // only a drained path or a withdrawn site delivers, so a path beyond the SLA is of use too
-	SearchBlocked           // no path delivers
-	SearchUnreported        // likewise, and the site is so far away that relays are tried before they have reported a leg
+	SearchNone        Search = iota
+	SearchOtherUplink        // a path delivers, but an uplink's loss puts it beyond the SLA; any relay joins two other uplinks
+	SearchBetter             // a path delivers, but none meets the SLA
+	SearchDetour             // likewise, and the home relays probably share the fault
+	SearchUndrained          // only a drained path or a withdrawn site delivers, so a path beyond the SLA is of use too
+	SearchBlocked            // no path delivers
+	SearchUnreported         // likewise, and the site is so far away that relays are tried before they have reported a leg
 )
 
 // Plan is the result of a decision. Its slices and pointers are valid until the Planner's next call.

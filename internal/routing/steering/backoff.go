@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -19,17 +20,21 @@ const (
 	retryDuration = 1500 * time.Millisecond
 	// earlySearchAttemptDuration covers two false alarms.
 	earlySearchAttemptDuration = time.Second
+	// successCredit is what an attempt regains when it finds a better path, which usually takes less.
+	successCredit = 1500 * time.Millisecond
 	// maxChargedInterval bounds what one request adds to an attempt, because only the time in which flows need it counts.
 	maxChargedInterval = 500 * time.Millisecond
 
-	// The pause doubles from minBackoff to maxBackoff. The retries of one region run one after another, within maxSharedBackoff.
+	// The pause doubles from minBackoff to maxBackoff. The retries of one faultScope run one after another, within maxSharedBackoff.
 	minBackoff       = 8 * time.Second
 	maxBackoff       = 32 * time.Second
 	maxSharedBackoff = time.Minute
 	// backoffIdleTimeout is how long the failed attempts for a site are remembered after its last request.
 	backoffIdleTimeout = 30 * time.Second
-	// minSharedFaultSiteCount sites of a region with failed attempts show a fault that its other sites are behind too.
+	// A shared fault shows at minSharedFaultSiteCount sites, and at one for each pathsPerSharedFaultSite paths in use, because a hub
+	// always has a few peers with unrelated faults.
 	minSharedFaultSiteCount = 3
+	pathsPerSharedFaultSite = 32
 )
 
 // searchPurpose separates the attempts for one site, so that a futile need cannot pause a more urgent one.
@@ -44,23 +49,35 @@ const (
 	purposeEarlyFailover
 )
 
-// backoffScope identifies the attempts that may be behind the same fault.
-type backoffScope struct {
-	region  config.RegionID
+type attemptKey struct {
+	site    mesh.SiteID
 	purpose searchPurpose
+}
+
+// faultScope identifies the attempts that may be behind the same fault: one in a remote region, or one of the local uplinks.
+type faultScope struct {
+	purpose searchPurpose
+	isLocal bool
+	region  config.RegionID // unless isLocal
 }
 
 // searchBackoff decides when optional measurements may run. The zero value is not usable.
 type searchBackoff struct {
-	regions map[backoffScope]*regionBackoff
+	sites  map[attemptKey]*siteBackoff
+	faults map[faultScope]*sharedBackoff
+	// sharedFaultSiteCount sites with failed attempts show a fault that the other sites of their scope are behind too.
+	sharedFaultSiteCount int
 }
 
-type regionBackoff struct {
-	sites         map[mesh.SiteID]*siteBackoff
+// sharedBackoff holds the sites of one faultScope.
+type sharedBackoff struct {
+	sites         []*siteBackoff
 	nextRetryTime mesh.Time // the end of the latest retry that is scheduled
+	successTime   mesh.Time // when an attempt last found a better path, or 0
 }
 
 type siteBackoff struct {
+	shared *sharedBackoff
 	// worst holds the highest means of the paths for which the attempts ran.
 	worst           policy.Metrics
 	failureCount    int
@@ -70,42 +87,65 @@ type siteBackoff struct {
 }
 
 func newSearchBackoff() searchBackoff {
-	return searchBackoff{regions: make(map[backoffScope]*regionBackoff)}
+	return searchBackoff{
+		sites: make(map[attemptKey]*siteBackoff), faults: make(map[faultScope]*sharedBackoff), sharedFaultSiteCount: minSharedFaultSiteCount,
+	}
 }
 
-// requestAttempt reports whether an attempt for site is running, and starts one if it may. current is the estimate of the path
-// that the flows have.
-func (b *searchBackoff) requestAttempt(now mesh.Time, scope backoffScope, site mesh.SiteID, current *estimator.Estimate) bool {
-	region := b.regions[scope]
-	if region == nil {
-		region = &regionBackoff{sites: make(map[mesh.SiteID]*siteBackoff)}
-		b.regions[scope] = region
-	}
-	state := region.sites[site]
+// requestAttempt reports whether an attempt for key is running, and starts one if it may. region is that of its site,
+// and current the estimate of the path that the flows have.
+func (b *searchBackoff) requestAttempt(now mesh.Time, key attemptKey, region config.RegionID, current *estimator.Estimate) bool {
+	state := b.sites[key]
 	switch {
 	case state == nil:
 		state = &siteBackoff{worst: current.Mean, lastRequestTime: now}
-		if region.hasSharedFault(current) {
-			region.recordFailure(now, state)
+		b.sites[key] = state
+		state.joinScope(b.ensureScope(key.purpose, region, current))
+		if state.shared.hasFutileFault(now, current, b.sharedFaultSiteCount) {
+			state.recordFailure(now, key.purpose)
 		}
-		region.sites[site] = state
 	case state.failureCount > 0 && state.isNewFault(current):
-		*state = siteBackoff{worst: state.worst, lastRequestTime: now}
+		*state = siteBackoff{shared: state.shared, worst: state.worst, lastRequestTime: now}
 	}
 	elapsed := min(now.Sub(max(state.lastRequestTime, state.resumeTime)), maxChargedInterval)
 	state.lastRequestTime = now
 	if now < state.resumeTime {
 		return false
 	}
-	state.spentDuration += weighElapsedTime(elapsed, scope.purpose, current)
+	state.spentDuration += weighElapsedTime(elapsed, key.purpose, current)
 	state.worst.LatencyMs = max(state.worst.LatencyMs, current.Mean.LatencyMs)
 	state.worst.JitterMs = max(state.worst.JitterMs, current.Mean.JitterMs)
 	state.worst.LossPercent = max(state.worst.LossPercent, current.Mean.LossPercent)
-	if state.spentDuration >= state.getAttemptDuration(scope.purpose) {
-		region.recordFailure(now, state)
+	if state.spentDuration >= state.getAttemptDuration(key.purpose) {
+		state.joinScope(b.ensureScope(key.purpose, region, current)) // The attempt has shown where the fault is.
+		state.recordFailure(now, key.purpose)
 		return false
 	}
 	return true
+}
+
+func (b *searchBackoff) ensureScope(purpose searchPurpose, region config.RegionID, current *estimator.Estimate) *sharedBackoff {
+	scope := faultScope{purpose: purpose, region: region}
+	if current.LossScope == estimator.ScopeLocalUplink {
+		scope = faultScope{purpose: purpose, isLocal: true}
+	}
+	if b.faults[scope] == nil {
+		b.faults[scope] = new(sharedBackoff)
+	}
+	return b.faults[scope]
+}
+
+// joinScope makes s a site of shared alone. shared may be nil.
+func (s *siteBackoff) joinScope(shared *sharedBackoff) {
+	if s.shared == shared {
+		return
+	}
+	if s.shared != nil {
+		s.shared.sites = slices.DeleteFunc(s.shared.sites, func(other *siteBackoff) bool { return other == s })
+	}
+	if s.shared = shared; shared != nil {
+		shared.sites = append(shared.sites, s)
+	}
 }
 
 // weighElapsedTime returns what elapsed adds to an attempt. Light loss takes more packets to confirm and to compare, so an attempt
@@ -138,53 +178,60 @@ func (s *siteBackoff) isNewFault(current *estimator.Estimate) bool {
 		current.Lower.LossPercent > factor*s.worst.LossPercent+lossMarginPercent
 }
 
-// hasSharedFault reports whether the attempts for several sites have failed with paths that are no better than current.
-func (r *regionBackoff) hasSharedFault(current *estimator.Estimate) bool {
+// hasFutileFault reports whether the attempts for minSiteCount sites have failed with paths that are no better than current,
+// and none has lately succeeded.
+func (s *sharedBackoff) hasFutileFault(now mesh.Time, current *estimator.Estimate, minSiteCount int) bool {
 	siteCount := 0
-	for _, state := range r.sites {
+	for _, state := range s.sites {
 		if state.failureCount > 0 && !state.isNewFault(current) {
-			if siteCount++; siteCount == minSharedFaultSiteCount {
-				return true
-			}
+			siteCount++
 		}
 	}
-	return false
+	return siteCount >= minSiteCount && (s.successTime == 0 || now.Sub(s.successTime) >= minBackoff)
 }
 
-// recordFailure ends the attempt of state, and schedules its retry.
-func (r *regionBackoff) recordFailure(now mesh.Time, state *siteBackoff) {
+// recordFailure ends the attempt, and schedules the retry.
+func (s *siteBackoff) recordFailure(now mesh.Time, purpose searchPurpose) {
 	const maxDoublingCount = 8
-	pause := min(minBackoff<<min(state.failureCount, maxDoublingCount), maxBackoff)
-	state.failureCount, state.spentDuration = state.failureCount+1, 0
-	state.resumeTime = min(max(now.Add(pause), r.nextRetryTime), now.Add(maxSharedBackoff))
-	r.nextRetryTime = state.resumeTime.Add(retryDuration)
+	doublingCount := min(s.failureCount, maxDoublingCount)
+	if purpose == purposeBetterPath { // Most flows are not critical, and so most retries would be theirs.
+		doublingCount++
+	}
+	pause := min(minBackoff<<doublingCount, maxBackoff)
+	s.failureCount, s.spentDuration = s.failureCount+1, 0
+	s.resumeTime = min(max(now.Add(pause), s.shared.nextRetryTime), now.Add(maxSharedBackoff))
+	s.shared.nextRetryTime = s.resumeTime.Add(retryDuration)
 }
 
-// recordSuccess forgets the attempts for site. If a retry succeeded, the fault has changed, so the other sites of scope retry at once.
-func (b *searchBackoff) recordSuccess(now mesh.Time, scope backoffScope, site mesh.SiteID) {
-	region := b.regions[scope]
-	if region == nil || region.sites[site] == nil {
-		return
+// recordSuccess extends the running attempt for key, and forgets its failures. Flows with stricter SLAs may still search in vain,
+// so it does not start again. If a retry succeeded, the fault has changed, so the other sites behind it retry at once.
+func (b *searchBackoff) recordSuccess(now mesh.Time, key attemptKey) {
+	state := b.sites[key]
+	if state == nil || now < state.resumeTime || now.Sub(state.lastRequestTime) > mesh.MaxRoundTripAge {
+		return // The flows owe their path to no attempt.
 	}
-	if state := region.sites[site]; state.failureCount > 0 && now >= state.resumeTime {
-		for _, other := range region.sites {
+	shared := state.shared
+	if state.failureCount > 0 {
+		shared.nextRetryTime = 0
+		for _, other := range shared.sites {
 			other.resumeTime = min(other.resumeTime, now)
 		}
-		region.nextRetryTime = 0
 	}
-	delete(region.sites, site)
+	shared.successTime, state.failureCount, state.spentDuration = now, 0, max(0, state.spentDuration-successCredit)
 }
 
-// expire forgets the sites that have had no request for backoffIdleTimeout.
-func (b *searchBackoff) expire(now mesh.Time) {
-	for scope, region := range b.regions {
-		for site, state := range region.sites {
-			if now.Sub(state.lastRequestTime) >= backoffIdleTimeout {
-				delete(region.sites, site)
-			}
+// tick forgets the sites that have had no request for backoffIdleTimeout. pathCount is the number of paths in use.
+func (b *searchBackoff) tick(now mesh.Time, pathCount int) {
+	b.sharedFaultSiteCount = max(minSharedFaultSiteCount, pathCount/pathsPerSharedFaultSite)
+	for key, state := range b.sites {
+		if now.Sub(state.lastRequestTime) >= backoffIdleTimeout {
+			state.joinScope(nil)
+			delete(b.sites, key)
 		}
-		if len(region.sites) == 0 {
-			delete(b.regions, scope)
+	}
+	for scope, shared := range b.faults {
+		if len(shared.sites) == 0 {
+			delete(b.faults, scope)
 		}
 	}
 }

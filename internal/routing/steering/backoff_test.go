@@ -1,9 +1,11 @@
 package steering
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
@@ -11,10 +13,9 @@ import (
 
 const testTickInterval = 50 * time.Millisecond
 
-var (
-	eastScope = backoffScope{region: 1, purpose: purposeBetterPath}
-	lossyPath = newEstimate(policy.Metrics{LatencyMs: 100, JitterMs: 10, LossPercent: 4})
-)
+const eastRegion config.RegionID = 1
+
+var lossyPath = newEstimate(policy.Metrics{LatencyMs: 100, JitterMs: 10, LossPercent: 4})
 
 func newEstimate(metrics policy.Metrics) *estimator.Estimate {
 	return &estimator.Estimate{Lower: metrics, Mean: metrics, Upper: metrics, SampleCount: 100}
@@ -22,11 +23,13 @@ func newEstimate(metrics policy.Metrics) *estimator.Estimate {
 
 type backoffFixture struct {
 	searchBackoff
-	now mesh.Time
+	now       mesh.Time
+	current   *estimator.Estimate // of the paths in requestFor
+	pathCount int
 }
 
 func newBackoffFixture() *backoffFixture {
-	return &backoffFixture{searchBackoff: newSearchBackoff(), now: mesh.Time(time.Hour)}
+	return &backoffFixture{searchBackoff: newSearchBackoff(), now: mesh.Time(time.Hour), current: lossyPath}
 }
 
 // requestFor requests an attempt for each of sites in every tick of duration. It returns for how long each had one,
@@ -34,10 +37,10 @@ func newBackoffFixture() *backoffFixture {
 func (f *backoffFixture) requestFor(duration time.Duration, sites ...mesh.SiteID) (durations map[mesh.SiteID]time.Duration, maxCount int) {
 	durations = make(map[mesh.SiteID]time.Duration)
 	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(testTickInterval) {
-		f.expire(f.now)
+		f.tick(f.now, f.pathCount)
 		count := 0
 		for _, site := range sites {
-			if f.requestAttempt(f.now, eastScope, site, lossyPath) {
+			if f.requestAttempt(f.now, attemptKey{site: site}, eastRegion, f.current) {
 				durations[site] += testTickInterval
 				count++
 			}
@@ -61,7 +64,7 @@ func TestFutileAttemptsBecomeRareButNeverEnd(t *testing.T) {
 func TestAttemptForLightLossLastsAWindow(t *testing.T) {
 	f, current := newBackoffFixture(), newEstimate(policy.Metrics{LossPercent: 0.7})
 	startTime := f.now
-	for f.requestAttempt(f.now, eastScope, 1, current) {
+	for f.requestAttempt(f.now, attemptKey{site: 1}, eastRegion, current) {
 		f.now = f.now.Add(testTickInterval)
 	}
 	if duration := f.now.Sub(startTime); (duration - mesh.MaxMeasurementAge).Abs() > testTickInterval {
@@ -69,16 +72,27 @@ func TestAttemptForLightLossLastsAWindow(t *testing.T) {
 	}
 }
 
+func TestSearchesThatSucceedNeverPause(t *testing.T) {
+	f := newBackoffFixture()
+	for index := range 100 {
+		if durations, _ := f.requestFor(time.Second, 1); durations[1] != time.Second {
+			t.Fatalf("search %d ran for %v, expected 1s", index, durations[1])
+		}
+		f.recordSuccess(f.now, attemptKey{site: 1})
+		f.now = f.now.Add(5 * time.Second)
+	}
+}
+
 func TestRareRequestsDoNotEndAnAttempt(t *testing.T) {
 	f := newBackoffFixture()
 	for index := range 100 {
 		f.now = f.now.Add(backoffIdleTimeout)
-		if f.expire(f.now); !f.requestAttempt(f.now, eastScope, 1, lossyPath) {
+		if f.tick(f.now, f.pathCount); !f.requestAttempt(f.now, attemptKey{site: 1}, eastRegion, lossyPath) {
 			t.Fatalf("request %d was refused, expected every one after %v to start an attempt", index, backoffIdleTimeout)
 		}
 	}
-	if f.expire(f.now.Add(backoffIdleTimeout)); len(f.regions) != 0 {
-		t.Errorf("%d regions remain after the idle timeout, expected 0", len(f.regions))
+	if f.tick(f.now.Add(backoffIdleTimeout), 0); len(f.sites)+len(f.faults) != 0 {
+		t.Errorf("%d sites and %d faults remain after the idle timeout, expected none", len(f.sites), len(f.faults))
 	}
 }
 
@@ -94,28 +108,43 @@ func TestWorseFaultEndsThePause(t *testing.T) {
 	} {
 		f := newBackoffFixture()
 		f.requestFor(firstAttemptDuration+time.Second, 1)
-		if hasAttempt := f.requestAttempt(f.now, eastScope, 1, newEstimate(testCase.metrics)); hasAttempt != testCase.expectedAttempt {
+		if hasAttempt := f.requestAttempt(f.now, attemptKey{site: 1}, eastRegion, newEstimate(testCase.metrics)); hasAttempt != testCase.expectedAttempt {
 			t.Errorf("%s: requestAttempt returned %t, expected %t", name, hasAttempt, testCase.expectedAttempt)
 		}
 	}
 }
 
 func TestNewSiteSharesTheBackoffOfItsFault(t *testing.T) {
+	localFault := *lossyPath
+	localFault.LossScope = estimator.ScopeLocalUplink
+	const westRegion = eastRegion + 1
 	for name, testCase := range map[string]struct {
-		failedSites     []mesh.SiteID
-		scope           backoffScope
-		current         *estimator.Estimate
-		expectedAttempt bool
+		failedSiteCount, pathCount int
+		failed, current            *estimator.Estimate
+		region                     config.RegionID
+		purpose                    searchPurpose
+		hasSuccess                 bool
+		expectedAttempt            bool
 	}{
-		"same fault":     {[]mesh.SiteID{1, 2, 3}, eastScope, lossyPath, false},
-		"too few sites":  {[]mesh.SiteID{1, 2}, eastScope, lossyPath, true},
-		"worse fault":    {[]mesh.SiteID{1, 2, 3}, eastScope, newEstimate(policy.Metrics{LossPercent: 20}), true},
-		"other region":   {[]mesh.SiteID{1, 2, 3}, backoffScope{region: 2, purpose: purposeBetterPath}, lossyPath, true},
-		"critical flows": {[]mesh.SiteID{1, 2, 3}, backoffScope{region: 1, purpose: purposeBetterCriticalPath}, lossyPath, true},
+		"same region":           {failedSiteCount: 3, region: eastRegion},
+		"local fault":           {failedSiteCount: 3, region: westRegion, failed: &localFault, current: &localFault},
+		"other region":          {failedSiteCount: 3, region: westRegion, expectedAttempt: true},
+		"too few sites":         {failedSiteCount: 2, region: eastRegion, expectedAttempt: true},
+		"too few for a hub":     {failedSiteCount: 3, region: eastRegion, pathCount: 3000, expectedAttempt: true},
+		"critical flows":        {failedSiteCount: 3, region: eastRegion, purpose: purposeBetterCriticalPath, expectedAttempt: true},
+		"another has succeeded": {failedSiteCount: 3, region: eastRegion, hasSuccess: true, expectedAttempt: true},
+		"worse fault":           {failedSiteCount: 3, region: eastRegion, current: newEstimate(policy.Metrics{LossPercent: 20}), expectedAttempt: true},
 	} {
 		f := newBackoffFixture()
-		f.requestFor(firstAttemptDuration+time.Second, testCase.failedSites...)
-		if hasAttempt := f.requestAttempt(f.now, testCase.scope, 9, testCase.current); hasAttempt != testCase.expectedAttempt {
+		f.current, f.pathCount = cmp.Or(testCase.failed, lossyPath), testCase.pathCount
+		f.requestFor(testTickInterval, 8)
+		f.requestFor(firstAttemptDuration+time.Second, []mesh.SiteID{1, 2, 3}[:testCase.failedSiteCount]...)
+		if testCase.hasSuccess {
+			f.requestFor(testTickInterval, 8)
+			f.recordSuccess(f.now, attemptKey{site: 8})
+		}
+		hasAttempt := f.requestAttempt(f.now, attemptKey{site: 9, purpose: testCase.purpose}, testCase.region, cmp.Or(testCase.current, lossyPath))
+		if hasAttempt != testCase.expectedAttempt {
 			t.Errorf("%s: requestAttempt returned %t, expected %t", name, hasAttempt, testCase.expectedAttempt)
 		}
 	}
@@ -136,16 +165,13 @@ func TestOnlyASuccessfulRetryResumesTheOtherSites(t *testing.T) {
 		expectedCount int
 	}{
 		"move during the pause": {time.Second, 0},
-		"move during the retry": {minBackoff + retryDuration/2, 2},
+		"move during the retry": {2*minBackoff + retryDuration/2, 2},
 	} {
 		f := newBackoffFixture()
 		f.requestFor(firstAttemptDuration+testCase.elapsed, 1, 2, 3)
-		f.recordSuccess(f.now, eastScope, 1)
+		f.recordSuccess(f.now, attemptKey{site: 1})
 		if _, count := f.requestFor(testTickInterval, 2, 3); count != testCase.expectedCount {
 			t.Errorf("%s: %d other sites have an attempt, expected %d", name, count, testCase.expectedCount)
-		}
-		if !f.requestAttempt(f.now, eastScope, 1, lossyPath) {
-			t.Errorf("%s: the site that succeeded has no attempt, expected one", name)
 		}
 	}
 }

@@ -35,6 +35,9 @@ type measurementRequest struct {
 	outageTime mesh.Time
 	// isLocalUplinkSilent is true if nothing answers on the local uplink of current.
 	isLocalUplinkSilent bool
+
+	// What requestMeasurements has started.
+	hasSearched, hasBoosted bool
 }
 
 // isEarlyFailover reports whether the current path may yet turn out to have lost a packet, or its site to have stalled.
@@ -42,14 +45,39 @@ func (r *measurementRequest) isEarlyFailover(now mesh.Time) bool {
 	if r.outageTime == 0 || r.current.Liveness == selector.LivenessFailed || r.current.Liveness == selector.LivenessDown && r.isLocalUplinkSilent {
 		return false
 	}
+	if r.isChanceMiss() && !r.current.IsOverdue && r.current.Timeout <= maxEarlyFailoverDuration {
+		return true
+	}
 	hasAlternative := r.current.Liveness == selector.LivenessSuspect && len(r.plan.Targets) > 0
 	isBrief := now.Sub(r.outageTime) < min(max(r.current.Timeout, minEarlyFailoverDuration), maxEarlyFailoverDuration)
 	return (hasAlternative || isBrief) && r.current.FailureDeadline.Sub(now) > max(minFailoverReserve, 2*r.current.Timeout)
 }
 
+// isChanceMiss reports whether the current path is only suspect, and so lossy that it often is.
+func (r *measurementRequest) isChanceMiss() bool {
+	return r.current.Liveness == selector.LivenessSuspect && r.current.Estimate.Lower.LossPercent > probe.FrequentLossPercent
+}
+
 // isImprovement reports whether the flows may keep the current path, so that only its quality calls for another.
 func (r *measurementRequest) isImprovement() bool {
 	return r.current != nil && !r.current.IsDrained && r.current.IsPermittedBy(r.flowPolicy) && r.plan.Search != selector.SearchUndrained
+}
+
+// getNeed returns the need of the search. A failover that has found a path to its site only lacks one within the SLA.
+func (r *measurementRequest) getNeed() selector.Search {
+	plan := r.plan
+	switch {
+	case plan.Search == selector.SearchBetter && r.current != nil && r.current.Estimate.LossScope.IsUplink() &&
+		r.current.Estimate.Lower.LossPercent > probe.FrequentLossPercent:
+		return selector.SearchOtherUplink
+	case plan.Search < selector.SearchBlocked || plan.SearchesOtherSites || r.outageTime == 0:
+		return plan.Search
+	case len(plan.Targets) == 0 || plan.Targets[0].Path.Site != r.current.Path.Site || plan.Targets[0].IsDrained:
+		return plan.Search
+	case r.flowPolicy.IsCritical():
+		return selector.SearchDetour
+	}
+	return selector.SearchBetter
 }
 
 // requestGroupMeasurements is requestMeasurements for the plan of a group on the path of u, whose state is current.
@@ -75,15 +103,17 @@ func (s *Steering) requestGroupMeasurements(now mesh.Time, plan *selector.Plan, 
 	}
 	if plan.Search >= selector.SearchBlocked {
 		s.restartSearch(u.path.Site, group.Policy, u.timers.SearchTime)
-		if u.timers.SearchTime == now {
-			u.needsUnreportedLegs = u.needsUnreportedLegs || plan.Search == selector.SearchUnreported || s.hasSlowHomeRelay(now, u.path.Site)
-		}
+		u.needsUnreportedLegs = u.needsUnreportedLegs || plan.Search == selector.SearchUnreported
 		if u.needsUnreportedLegs {
 			plan.Search = selector.SearchUnreported
 		}
 	}
-	if hasSearched := s.requestMeasurements(now, &request); hasSearched || u.timers.SearchTime == 0 {
+	s.requestMeasurements(now, &request)
+	if request.hasSearched || u.timers.SearchTime == 0 {
 		u.needsUnreportedLegs = false
+	}
+	if request.hasSearched || request.hasBoosted || len(plan.Tests) > 0 || plan.Reason != mesh.ReasonPending {
+		u.activityTime = now
 	}
 }
 
@@ -99,8 +129,8 @@ func (s *Steering) listSearchedSites(plan *selector.Plan, u *pathInUse, group *f
 	return sites
 }
 
-// requestMeasurements starts the tests, the boosts and the search that the plan of request asks for. It reports whether it searched.
-func (s *Steering) requestMeasurements(now mesh.Time, request *measurementRequest) (hasSearched bool) {
+// requestMeasurements starts the tests, the boosts and the search that the plan of request asks for.
+func (s *Steering) requestMeasurements(now mesh.Time, request *measurementRequest) {
 	plan := request.plan
 	for _, path := range plan.Tests {
 		if s.mayTest(now, request, path) {
@@ -113,8 +143,8 @@ func (s *Steering) requestMeasurements(now mesh.Time, request *measurementReques
 	if plan.Search != selector.SearchNone {
 		for _, site := range request.sites {
 			if s.maySearch(now, request, site) {
-				s.searchPaths(now, site, request.flowPolicy, plan.Search)
-				hasSearched = true
+				s.searchPaths(now, site, request.flowPolicy, request.getNeed())
+				request.hasSearched = true
 			}
 		}
 	}
@@ -122,7 +152,6 @@ func (s *Steering) requestMeasurements(now mesh.Time, request *measurementReques
 		s.deadline = min(s.deadline, plan.RetryTime)
 	}
 	s.recordResult(now, request)
-	return hasSearched
 }
 
 // boostComparedPath samples path faster. A free tunnel without a lost packet needs no attempt, because its comparison ends in a move.
@@ -133,6 +162,7 @@ func (s *Steering) boostComparedPath(now mesh.Time, request *measurementRequest,
 	if !isClean && request.isImprovement() && !s.requestAttempt(now, path.Path.Site, getImprovementPurpose(request.flowPolicy), request.current) {
 		return
 	}
+	request.hasBoosted = true
 	duration := request.plan.BoostDuration
 	needsBurst := path.Comparison == estimator.ComparisonUnknown && duration == 0 && !isLossKnown(path)
 	if needsBurst && (request.flowPolicy.IsCritical() || path.MeteredCount == 0) {
@@ -154,8 +184,7 @@ func (s *Steering) mayTest(now mesh.Time, request *measurementRequest, path *sel
 
 // requestEarlyFailover is requestAttempt for purposeEarlyFailover. A single miss on a lossy path is no reason for one.
 func (s *Steering) requestEarlyFailover(now mesh.Time, request *measurementRequest, site mesh.SiteID) bool {
-	isChanceLikely := request.current.Liveness == selector.LivenessSuspect && request.current.Estimate.Lower.LossPercent > probe.FrequentLossPercent
-	return !isChanceLikely && s.requestAttempt(now, site, purposeEarlyFailover, request.current)
+	return !request.isChanceMiss() && s.requestAttempt(now, site, purposeEarlyFailover, request.current)
 }
 
 func (s *Steering) maySearch(now mesh.Time, request *measurementRequest, site mesh.SiteID) bool {
@@ -165,10 +194,12 @@ func (s *Steering) maySearch(now mesh.Time, request *measurementRequest, site me
 	return !request.isImprovement() || s.requestAttempt(now, site, getImprovementPurpose(request.flowPolicy), request.current)
 }
 
-func (s *Steering) requestAttempt(now mesh.Time, site mesh.SiteID, purpose searchPurpose, current *selector.PathState) bool {
-	scope, exists := s.findBackoffScope(site, purpose)
-	// No path avoids a host that runs late, and every measurement makes it later.
-	return exists && !s.prober.IsLate(now, site) && s.backoff.requestAttempt(now, scope, site, current.Estimate)
+func (s *Steering) requestAttempt(now mesh.Time, id mesh.SiteID, purpose searchPurpose, current *selector.PathState) bool {
+	site := s.config.Site(id)
+	if site == nil || s.prober.IsLate(now, id) { // No path avoids a host that runs late, and every measurement makes it later.
+		return false
+	}
+	return s.backoff.requestAttempt(now, attemptKey{site: id, purpose: purpose}, site.RegionID, current.Estimate)
 }
 
 // recordResult ends the backoff for a site to which the plan of request has found a better path.
@@ -195,17 +226,7 @@ func (s *Steering) recordResult(now mesh.Time, request *measurementRequest) {
 	default:
 		return
 	}
-	if scope, exists := s.findBackoffScope(target.Path.Site, purpose); exists {
-		s.backoff.recordSuccess(now, scope, target.Path.Site)
-	}
-}
-
-func (s *Steering) findBackoffScope(id mesh.SiteID, purpose searchPurpose) (scope backoffScope, exists bool) {
-	site := s.config.Site(id)
-	if site == nil {
-		return backoffScope{}, false
-	}
-	return backoffScope{region: site.RegionID, purpose: purpose}, true
+	s.backoff.recordSuccess(now, attemptKey{site: target.Path.Site, purpose: purpose})
 }
 
 func getImprovementPurpose(flowPolicy *policy.Policy) searchPurpose {

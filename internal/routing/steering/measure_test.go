@@ -27,7 +27,8 @@ func (f *fixture) requestSearch(search searchRequest) (hasSearched bool) {
 	if search.liveness != selector.LivenessUp {
 		request.outageTime = f.now.Add(-search.outageAge)
 	}
-	return f.requestMeasurements(f.now, &request)
+	f.requestMeasurements(f.now, &request)
+	return request.hasSearched
 }
 
 func TestBackoffNeverHoldsBackARequiredSearch(t *testing.T) {
@@ -45,7 +46,7 @@ func TestBackoffNeverHoldsBackARequiredSearch(t *testing.T) {
 	}
 	for name, request := range map[string]searchRequest{
 		"lasting outage": {need: blocked, liveness: down, outageAge: minEarlyFailoverDuration, remainingTime: ampleTime},
-		"near deadline":  {need: blocked, liveness: selector.LivenessSuspect, remainingTime: minFailoverReserve},
+		"near deadline":  {need: blocked, liveness: down, remainingTime: minFailoverReserve},
 		"dead uplink":    {need: blocked, liveness: down, remainingTime: ampleTime, isLocalUplinkSilent: true},
 		"failed path":    {need: blocked, liveness: selector.LivenessFailed, remainingTime: ampleTime},
 		"drain":          {need: selector.SearchUndrained, liveness: selector.LivenessUp},

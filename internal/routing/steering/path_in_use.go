@@ -39,6 +39,7 @@ type pathInUse struct {
 
 	// needsUnreportedLegs keeps selector.SearchUnreported until the search of the present outage runs.
 	needsUnreportedLegs bool
+	activityTime        mesh.Time // when a step last moved flows or started a measurement
 
 	// Between two ticks, a failing path is stepped only at retryTime, or if its peer's count differs from changeCount.
 	retryTime   mesh.Time
@@ -186,9 +187,21 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 		reviewInterval /= 4 // The search, the samples of a fallback and the move each wait for a review.
 	}
 	isReviewDue := s.drawReview(reviewInterval)
+	if !isReviewDue && u.isInLastingBreach(now) && !s.drawReview(lastingBreachStepInterval) {
+		return
+	}
 	if isReviewDue || u.needsEveryTick || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
 		s.stepGroups(now, u, isReviewDue, func(*flow.Group) bool { return true })
 	}
+}
+
+// lastingBreachStepInterval is the mean interval between the steps of a path in a lasting breach, each of which describes all paths to its site.
+const lastingBreachStepInterval = 250 * time.Millisecond
+
+// isInLastingBreach reports whether the flows of u have waited for seconds, and their steps have stopped having any effect.
+func (u *pathInUse) isInLastingBreach(now mesh.Time) bool {
+	return u.timers.BreachTime != 0 && now.Sub(u.timers.BreachTime) > firstAttemptDuration && now.Sub(u.activityTime) > lastingBreachStepInterval &&
+		u.monitor.Peer.WithdrawalTime() == 0
 }
 
 // renewSlowAlternatives calls RenewRoundTrip for the paths to the site of u that its failover is testing.

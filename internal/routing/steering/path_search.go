@@ -47,10 +47,10 @@ type pathSearch struct {
 	startTime     mesh.Time
 	lastNeedTime  mesh.Time
 	lastRoundTime mesh.Time
-	isBlocked     bool      // a flow that needs it has no path that delivers
-	blockedTime   mesh.Time // when such a flow last needed it
-	needsDetour   bool      // a plan since the last round had selector.SearchDetour
-	drainTime     mesh.Time // when a plan last had selector.SearchUndrained
+	isBlocked     bool            // a flow that needs it has no path that delivers
+	blockedTime   mesh.Time       // when such a flow last needed it
+	roundNeed     selector.Search // the highest since the last round
+	drainTime     mesh.Time       // when a plan last had selector.SearchUndrained
 	roundCount    int
 	sampleIndex   int // where in the list of all relays the next sample starts
 
@@ -105,7 +105,8 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	}
 	wasBlocked := current != nil && s.isStillBlocked(now, current)
 	// A flow that is newly blocked must not wait for the rare rounds of an earlier search.
-	if current == nil || isBlocked && !wasBlocked {
+	isNew := current == nil || isBlocked && !wasBlocked
+	if isNew {
 		current = &pathSearch{
 			flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval),
 			reportTimes: make(map[mesh.SiteID]mesh.Time),
@@ -113,7 +114,7 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 		s.searches[key] = current
 	}
 	current.lastNeedTime, current.isBlocked = now, isBlocked || wasBlocked
-	current.needsDetour = current.needsDetour || need == selector.SearchDetour
+	current.roundNeed = max(current.roundNeed, need)
 	if isBlocked {
 		current.blockedTime = now
 	}
@@ -135,10 +136,10 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	if now.Sub(current.lastRoundTime) >= interval && (isBlocked || flowPolicy.IsCritical() || s.prober.HasSpareBudget(now)) {
 		current.lastRoundTime = now
 		s.runRound(now, site, current)
-		current.roundCount, current.needsDetour = current.roundCount+1, false
+		current.roundCount, current.roundNeed = current.roundCount+1, selector.SearchNone
 	}
-	if need == selector.SearchUnreported {
-		s.testUnreportedLegs(now, site, current)
+	if isSiteFar := need == selector.SearchUnreported; isSiteFar || isNew && isBlocked {
+		s.testUnreportedLegs(now, site, current, isSiteFar)
 	}
 }
 
@@ -247,10 +248,14 @@ func (s *Steering) mayAskEveryRelay() bool {
 
 // listRelays returns the relays to ask for legs to site: the home relays of both ends, which
 // have one leg measured already, and from the third round on a random sample of the others.
+// No relay avoids a fault of an uplink better than the local site's own, which need no handshake.
 // For a blocked flow it adds the relays that have a live tunnel, which cost only a query, and soon all relays if it may.
 func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *pathSearch) []mesh.SiteID {
 	localSite, age, all := s.prober.Site().ID, now.Sub(current.startTime), s.config.Relays()
-	relays := slices.Concat(s.config.HomeRelays(localSite), s.config.HomeRelays(site))
+	relays, needsOtherRelays := s.config.HomeRelays(localSite), current.roundNeed != selector.SearchOtherUplink || current.acceptsAnyPath(now)
+	if needsOtherRelays {
+		relays = append(relays, s.config.HomeRelays(site)...)
+	}
 	maxLength := len(relays) + maxRelaySampleCount
 	for _, relay := range all {
 		if current.isBlocked && current.roundCount > 0 && len(relays) < maxLength && s.prober.FindPeer(relay).IsReachable() {
@@ -260,9 +265,9 @@ func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *pathSear
 	isSiteAtFault := !current.hasUsefulLeg && len(current.failedRegions) >= 2 && (!current.isBlocked || age < siteOutageDuration)
 	if current.isBlocked && age > urgentSearchDuration/2 && s.mayAskEveryRelay() {
 		relays = append(relays, all...)
-	} else if age > 2*s.prober.TickInterval() && !isSiteAtFault {
+	} else if age > 2*s.prober.TickInterval() && needsOtherRelays && !isSiteAtFault {
 		sampleCount := 1
-		if age < urgentSearchDuration && current.isBlocked || current.needsDetour {
+		if age < urgentSearchDuration && current.isBlocked || current.roundNeed == selector.SearchDetour {
 			sampleCount = maxRelaySampleCount
 		}
 		// A relay is sampled in two successive rounds, because the first may only establish a tunnel to it.

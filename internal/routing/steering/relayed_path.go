@@ -121,17 +121,13 @@ func (s *Steering) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *path
 	})
 }
 
-// hasSlowHomeRelay reports whether the leg report of a home relay of either end would leave too little of a failover's time for a test.
-func (s *Steering) hasSlowHomeRelay(now mesh.Time, site mesh.SiteID) bool {
-	return slices.ContainsFunc(slices.Concat(s.config.HomeRelays(s.prober.Site().ID), s.config.HomeRelays(site)), func(relay mesh.SiteID) bool {
-		_, roundTrip, isReachable := s.prober.SelectControlPath(now, relay, 0)
-		return relay != site && isReachable && roundTrip > maxLegQueryRoundTrip
-	})
-}
-
-// testUnreportedLegs tests a path through each home relay to each uplink of site.
-func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, current *pathSearch) {
+// testUnreportedLegs tests a path to each uplink of site through each relay whose report would leave too little of a failover's
+// time for that. If isSiteFar, every report would.
+func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, current *pathSearch, isSiteFar bool) {
 	for _, relay := range s.listRelays(now, site, current) {
+		if _, roundTrip, _ := s.prober.SelectControlPath(now, relay, 0); roundTrip <= maxLegQueryRoundTrip && !isSiteFar {
+			continue
+		}
 		for remote := range mesh.UplinkIndex(mesh.MaxUplinks) {
 			report := wire.LegMessage{Site: site}
 			for relayOut := range mesh.UplinkIndex(mesh.MaxUplinks) {

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,18 @@ func TestReportAfterTheEndOfAnOutageStartsNoTest(t *testing.T) {
 	f.runFor(time.Second)
 	f.reportLeg(1, 10)
 	f.expectTestedRelays(t)
+}
+
+func TestFaultOfAnUplinkAsksOnlyTheLocalHomeRelays(t *testing.T) {
+	f := newFixture(t, nearDelay)
+	for range 40 {
+		f.searchPaths(f.now, targetSite, f.voice, selector.SearchOtherUplink)
+		f.runFor(testTickInterval)
+	}
+	relays, expected := slices.Compact(slices.Sorted(slices.Values(f.queries))), slices.Sorted(slices.Values(f.config.HomeRelays(localSite)))
+	if !slices.Equal(relays, expected) {
+		t.Errorf("the relays %v were asked, expected %v", relays, expected)
+	}
 }
 
 func TestRelaysAreAskedOnlyIfTheFirstLegAllowsAUsefulPath(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // boostDuration is how long one request for more samples of a marginal path lasts.
@@ -40,7 +41,8 @@ func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selecto
 		selector.IsNoisy(path, u.strictest.LossPercent) && !selector.MayExceedLoss(path, u.strictest.LossPercent) {
 		bounds.LossPercent = 0 // Only a burst adds much to a stream's samples.
 	}
-	mayExceedLoss := selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback() && !isLossKnown(path)
+	mayExceedLoss := selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback() && !isLossKnown(path) &&
+		path.Estimate.Mean.LatencyMs <= units.ToMilliseconds(u.strictest.Latency) // Far fewer samples confirm that breach.
 	needsBurst := mayExceedLoss || u.hasUncertainHeavyLoss(now, path)
 	switch {
 	case !needsBurst && u.strictest.IsMetBy(&bounds), !s.requestAttempt(now, u.path.Site, purposeMarginalPath, path):

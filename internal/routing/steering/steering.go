@@ -141,7 +141,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.prefetchPathsInUse()
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
-	s.backoff.expire(now)
+	s.backoff.tick(now, len(s.pathsInUse))
 	s.transitOutages = nil
 	s.expireAlternativeWaits(now)
 	s.expireReplacedPaths(now)

@@ -1,0 +1,84 @@
+# Bounding the search
+
+All figures are simulated, one run each, on a shared machine with 32 virtual cores. Control traffic is that of a branch in kbit/s, as mean / p99.
+
+## The problem
+
+In `futile-search`, every line of one data center and one region is slow and lossy. At `ea1317e` a branch's control traffic rose from 157 to 1,011 / 7,250 with 3,000
+gateways, and the busiest hub read 90,000 relayed packets a second. Real machines that passed packets late had shown the same storm, and so had 10,000 gateways whose carriers' peerings failed.
+
+Counting every probe by its call stack (`--scale 0.03`) showed that leg queries were 3% of the packets. The rest:
+
+| Cause | Share of the added packets | Why it did not end |
+|---|--:|---|
+| Tests of idle relayed paths, and their replies | About 45%, with both hops | Each lost packet made a path suspect. No alternative met the SLA, so that counted as "no path", which restarted an urgent search and tested every relayed path that was still fresh. Each test kept its path fresh |
+| Six requests for each such test | Included | A test waited at most 300 ms for its first reply, and then sent the rest at once. These round trips took 330 to 550 ms |
+| Faster samples of lossy paths | About 15% | 4% of loss stays near limits of 3% to 5% for ever. Each of 40 paths behind one blamed uplink was sampled on its own |
+| Notices of risen estimates and lost data | About 5% | A branch's estimates rise and fall by chance |
+| Relays' tests of their legs | About 5% | Every query tested each leg older than 0.5 s |
+
+The gateway's own budget did not bind: it grew with the paths that the search added, and the first request of a test was free, at both receivers too.
+
+## What each step gained
+
+[Load on a hub](../docs/design/load.md#bad-news-does-not-raise-the-load) describes the result. Seed 2. Steps are cumulative, and a row with several changes was measured only as a whole.
+
+| Step | 101 gateways | 310 gateways |
+|---|--:|--:|
+| `ea1317e` | 903 / 4,123 (20 s) | 875 / 4,453 |
+| Attempts of 4 s with pauses from 2 s; only the best relayed path is tested; first legs rule out relays; idle tests are paced; precise loss is not sampled | 536 / 1,450 (20 s) | |
+| Attempts of 3 s with pauses from 8 s; marginal paths and early failovers back off too; no test for a miss on an idle, lossy path | 419 / 998 | |
+| Blamed loss counts as precise sooner | | 382 / 1,166 |
+| Notices are limited; tests of lossy paths in use are paced; no burst for known loss; no test over a blamed uplink | | 308 / 806 |
+| Longer attempts for light loss, no deferral near a deadline, and the [one failure deadline](failover-deadline.md) | | 322 / 862 |
+| A failover that has a path searches only for a better one | | 316 / 908 |
+| A local fault is shared by all regions; only slow relays get unreported legs | | 314 / 851 |
+| A success extends an attempt and no longer restarts it; one more miss on a lossy path; a smaller budget for samples | | 306 / 812 |
+| A fault of an uplink asks only the local home relays; no burst beside a breach by latency | | 305 / 782 |
+
+RESULTS
+
+## Late hosts
+
+`late-hosts` has delay spikes, reordering and pauses, and no failure. With `--scale 0.03 --hub-load 3000` it reproduces what the real machines showed, violations included.
+
+LATE
+
+The avoidable time of this scenario is nearly all rate limits, which take a spike for a queue. That is not the search's doing.
+The violations of the real runs were not traced one by one: their histories were not at hand.
+
+## Failed peerings
+
+PEERING
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Stop watching a lossy path once its lower bound exceeds the limit | Its samples then expire together, the path looks clean, and flows return to it every minute. `TestFlowDoesNotReturnToALossyLineThroughARelay` found that |
+| Defer an early failover by the outage's age alone | A slow path shows its failure late, and its verdict needs an answer on another path to get its budget. `TestSlowPathToBusyGatewayIsLeftInTime` failed. The deferral now ends before the deadline |
+| End the backoff at every move or placement on a metered or relayed path | 24 of these a second in 310 gateways, most by flows with loose SLAs or on too few samples. Each gave the futile flows a new attempt |
+| End it at every failover | Flows also leave a site that has only stalled, so the stalls never backed off |
+| Count a trial as over when its monitor is overdue | A new monitor guesses 300 ms, so on slow paths every relay was tested after all. A trial now lasts for its predicted round trip |
+| An attempt of 3 s for any fault | `light-line-loss` had 1.3 times the critical avoidable time (8 seeds, not significant). Light loss now gets up to 10 s |
+| Share one backoff among all regions once three have failed | Not built. Far sites miss strict SLAs on a healthy day, and would have paused the search for a new fault |
+
+A wrong guess was that relays were the cost to the end. After the first step, most of the excess was samples and tests on the direct paths.
+
+## What stands in the way
+
+Of the packets that are still added in `futile-search` (310 gateways), about a third leave in the first 4 s. A step in delay looks like the failure of every path until the first late answer,
+so each site in use gets one full search. In the steady state, the tests of lossy paths with flows are about a third, and the congestion reports of rate control a quarter.
+
+A site that no path reaches is still searched twice a second, because a relay that returns must be found within 3 s. [Bug 469](bug-469-relay-from-cellular.md) is unchanged.
+A home relay could ask the other relays once on behalf of all sites, and name the one that has a leg. That needs a new message, and was not built.
+
+## The first flow across a dead trunk
+
+A flow to a site without measurements waited 2.5 s for a preferred tunnel that might only be slow ([bug 321](bug-321-slow-default-path.md)), although the gateway's other tunnels across that trunk had long been down.
+It now waits for one test, like a flow over a silent uplink: 2.55 s became under 1 s in `TestFirstFlowDoesNotWaitForATrunkThatHasLongBeenDown`.
+The rest cannot go, because the trunk may just have been repaired ([bug 504](bug-504-wait-for-dead-uplink.md)). The evidence rests on the inventory's regions and carriers. If those are wrong, a preferred tunnel with a round trip over 0.8 s is passed over.
+
+## A side effect
+
+One lost probe on an idle path started a test at both ends. With one, an idle path with 5% of loss reads 4.2% on average, where it read 3.8% ([bug 97](bug-97-displayed-loss.md)).
