@@ -7,15 +7,15 @@ All figures are simulated, one run each, on a shared machine with 32 virtual cor
 In `futile-search`, every line of one data center and one region is slow and lossy. At `ea1317e` a branch's control traffic rose from 157 to 1,011 / 7,250 with 3,000
 gateways, and the busiest hub read 90,000 relayed packets a second. Real machines that passed packets late had shown the same storm, and so had 10,000 gateways whose carriers' peerings failed.
 
-Counting every probe by its call stack (`--scale 0.03`) showed that leg queries were 3% of the packets. The rest:
+Counting every probe by its call stack (`--scale 0.03`) showed that leg queries and reports were only 5% of the added datagrams. Half were relayed, nearly all for the tests of idle paths.
 
-| Cause | Share of the added packets | Why it did not end |
-|---|--:|---|
-| Tests of idle relayed paths, and their replies | About 45%, with both hops | Each lost packet made a path suspect. No alternative met the SLA, so that counted as "no path", which restarted an urgent search and tested every relayed path that was still fresh. Each test kept its path fresh |
-| Six requests for each such test | Included | A test waited at most 300 ms for its first reply, and then sent the rest at once. These round trips took 330 to 550 ms |
-| Faster samples of lossy paths | About 15% | 4% of loss stays near limits of 3% to 5% for ever. Each of 40 paths behind one blamed uplink was sampled on its own |
-| Notices of risen estimates and lost data | About 5% | A branch's estimates rise and fall by chance |
-| Relays' tests of their legs | About 5% | Every query tested each leg older than 0.5 s |
+| Cause | Why it did not end |
+|---|---|
+| Tests of idle relayed paths | Each lost packet made a path suspect. No alternative met the SLA, so that counted as "no path", which restarted an urgent search and tested every relayed path that was still fresh. Each test kept its path fresh |
+| Six requests for each such test | A test waited at most 300 ms for its first reply, and then sent the rest at once. These round trips took longer |
+| Faster samples of lossy paths | 4% of loss stays near limits of 3% to 5% for ever. Each of 40 paths behind one blamed uplink was sampled on its own |
+| Notices of risen estimates and lost data | A branch's estimates rise and fall by chance |
+| Relays' tests of their legs | Every query tested each leg older than 0.5 s |
 
 The gateway's own budget did not bind: it grew with the paths that the search added, and the first request of a test was free, at both receivers too.
 
@@ -30,26 +30,64 @@ The gateway's own budget did not bind: it grew with the paths that the search ad
 | Attempts of 3 s with pauses from 8 s; marginal paths and early failovers back off too; no test for a miss on an idle, lossy path | 419 / 998 | |
 | Blamed loss counts as precise sooner | | 382 / 1,166 |
 | Notices are limited; tests of lossy paths in use are paced; no burst for known loss; no test over a blamed uplink | | 308 / 806 |
-| Longer attempts for light loss, no deferral near a deadline, and the [one failure deadline](failover-deadline.md) | | 322 / 862 |
+| Longer attempts for light loss, no deferral near a deadline, and the [one failure deadline](one-failure-deadline.md) | | 322 / 862 |
 | A failover that has a path searches only for a better one | | 316 / 908 |
 | A local fault is shared by all regions; only slow relays get unreported legs | | 314 / 851 |
-| A success extends an attempt and no longer restarts it; one more miss on a lossy path; a smaller budget for samples | | 306 / 812 |
+| A success extends an attempt and no longer restarts it; one more miss on a lossy path; half the budget for samples (undone below) | | 306 / 812 |
 | A fault of an uplink asks only the local home relays; no burst beside a breach by latency | | 305 / 782 |
 
-RESULTS
+## Results
+
+With 3,000 gateways and seed 101. The target for `futile-search` is 300 / 800.
+
+| `futile-search` | `ea1317e` | After the first five steps |
+|---|--:|--:|
+| Control traffic | 1,011 / 7,250 | **322 / 1,001** |
+| The busiest hub, Mbit/s | 299 | 92 |
+| Relayed packets a second at `dc-midwest` | 90,610 | 10,689 |
+| An idle metered uplink, scaled to GB a month: mean / highest | 52 / 1,412 | 10 / 156 |
+| Avoidable time, all / critical | 0.778% / 0.063% | 0.713% / 0.056% |
+| Violations | 4 (`symmetry`) | 0 |
+
+A healthy day (`veltora`, 101 gateways) costs 157 kbit/s, 0.5 GB a month on an idle metered uplink and 0.68% of a core, before and after.
+
+The suite (40 gateways, 3 tuning seeds, with the smaller budget for samples) had no violation, 1.03 times the critical and 1.00 times all avoidable time of `ea1317e`, and 13% less control traffic.
+That includes the one failure deadline. Its worst families were `herd` (1.74, from one seed whose flows were on other trunks before the fault) and `light-line-loss` (1.29).
 
 ## Late hosts
 
 `late-hosts` has delay spikes, reordering and pauses, and no failure. With `--scale 0.03 --hub-load 3000` it reproduces what the real machines showed, violations included.
 
-LATE
+| | `ea1317e` | Now |
+|---|--:|--:|
+| Control traffic | 817 / 1,621 | 481 / 878 |
+| Relayed packets a second at `dc-midwest` | 7,507 | 981 |
+| Its final backlog | 771 ms | 0.4 ms |
+| Violations | 1 `dwell`, 8 `symmetry` | 0 |
+| Avoidable time, all / critical | 11.6% / 0.57% | **13.7%** / 0.39% |
+
+The traffic is still three times that of a healthy day.
 
 The avoidable time of this scenario is nearly all rate limits, which take a spike for a queue. That is not the search's doing.
 The violations of the real runs were not traced one by one: their histories were not at hand.
 
 ## Failed peerings
 
-PEERING
+`peering-failure` with `--scale 0.03 --warmup 12s`, and hubs with four cores:
+
+| `--hub-load` | Build | Control traffic | Avoidable time, all / critical | Violations |
+|--:|---|--:|--:|--:|
+| 10,000 | `ea1317e` | 531 / 968 | 8.0% / 2.3% | 0 |
+| 10,000 | The one failure deadline alone | 543 / 1,044 | 8.9% / 3.7% | 0 |
+| 10,000 | Now | 410 / 717 | 8.5% / 3.7% | 0 |
+| 20,000 | `ea1317e` | 574 / 1,014 | 14.8% / 5.3% | 2,193 |
+| 20,000 | After the first four steps | 401 / 705 | 12.3% / 4.2% | **546** |
+
+So the collapse needs more load here than it did in the workload that showed it. At 20,000 the hubs' backlogs now drain (874 ms became 11 at the end), but promises still break while they last.
+Those violations were not traced, and no run had 10,000 gateways. Over half of the avoidable time is loss.
+
+A hub with over 100 peers also tested a whole uplink on a healthy day, after two misses of one path. In `TestBusyHubWithOneCoreDrainsItsBacklog`, that happened one to four times in a run, with a backlog of
+up to 32 ms each. A path's misses now count once, and that run has none.
 
 ## What failed
 
@@ -61,6 +99,7 @@ PEERING
 | End it at every failover | Flows also leave a site that has only stalled, so the stalls never backed off |
 | Count a trial as over when its monitor is overdue | A new monitor guesses 300 ms, so on slow paths every relay was tested after all. A trial now lasts for its predicted round trip |
 | An attempt of 3 s for any fault | `light-line-loss` had 1.3 times the critical avoidable time (8 seeds, not significant). Light loss now gets up to 10 s |
+| Half the budget for samples | 6% less traffic in `peering-failure`, but 9% more avoidable loss, and `light-line-loss` had 1.29 times the avoidable time. Undone |
 | Share one backoff among all regions once three have failed | Not built. Far sites miss strict SLAs on a healthy day, and would have paused the search for a new fault |
 
 A wrong guess was that relays were the cost to the end. After the first step, most of the excess was samples and tests on the direct paths.
