@@ -20,8 +20,8 @@ Longer runs: `go test ./internal/dataplane/forwarder/e2e -run RandomFaults -clea
 ## Results
 
 - **It found one leak**, with its first seed. A lease that overlapped a remote prefix, and appeared while the gateway was stopped, was exempt for under 500 ms after the start. That is fixed.
-- **A directed run found a second:** the same lease over a learned prefix stayed exempt, because the guard knew only static prefixes.
-- After the first fix, seeds 11 to 22 with 400 faults each, and packets every 10 ms, showed no cleartext.
+- **A directed run found a second:** the same lease over a learned prefix stayed exempt, because the guard knew only static prefixes. That is fixed too.
+- After the first fix, seeds 11 to 22 and 31 to 36, with 400 faults each, and packets every 10 ms, showed no cleartext.
 - **It can fail.** A gateway that ignores the address space, and one whose filter lacks the remote prefixes, each failed within two faults.
 - One report was the test's mistake, in two of eight seeds. A hub with a default route had sent from an interface's address and then lost that interface, so it passed
   the answering ICMP error to the Internet, as the guide says. The test accepts exactly such errors.

@@ -38,7 +38,7 @@ With the five replicas dead, many branches have lost both home relays. Each chan
 The benchmark's delay for a withdrawal at a busy site was 70 ms, but it is one sample that happened to meet a batch's end: the bound is 400 ms more.
 Its "branch" is one site, and each delay is the maximum over three withdrawals and all gateways.
 
-`TestPromiseHoldsUnderRandomFaults` passed 60 seeds (`-route-seeds 60`) of splits, kills, restarts, empty disks, loss and reordering.
+`TestPromiseHoldsUnderRandomFaults` passed 100 seeds (`-route-seeds 100`) of splits, kills, restarts, empty disks, loss and reordering.
 
 With real gateways and 100,000 routes, `pathmesh routes ADDRESS` takes 16 ms, the default list 37 ms, and the whole list 1.5 s.
 
