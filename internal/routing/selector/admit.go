@@ -95,7 +95,7 @@ func (p *Planner) describeDemand(now mesh.Time, group *Group, plan *Plan) Demand
 // anticipateDemand asks for the grant of a failover while the test of the present path runs, so that the move need not wait for it.
 func (p *Planner) anticipateDemand(now mesh.Time, group *Group, plan *Plan) {
 	mayStay := group.IsGreedy || group.getCurrent().IsQueueing || !group.HasMovableFlow
-	isExempt := group.IsLocalUplinkSilent && group.IsLocalLoadLight
+	isExempt := group.isLightLocalFault()
 	if plan.Reason == mesh.ReasonPending && len(plan.Targets) > 0 && !mayStay && !isExempt && plan.isSubjectToGrant(group) &&
 		plan.Targets[0].Grant.GetShare(group.Policy.Priority) == 0 {
 		plan.Demand = p.describeDemand(now, group, plan)

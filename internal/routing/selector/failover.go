@@ -81,7 +81,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	current, second := group.getCurrent(), group.findPath(group.Second.Path)
 	isLate := !hasTimeFor(now, group, evacuationDuration)
 	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // An offer may be lost.
-	if current.Liveness == LivenessDown && awaitsQueue(now, group, &ranked.candidates[0]) {
+	if current.Liveness == LivenessDown && awaitsQueue(now, group, plan) {
 		return
 	}
 	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
@@ -113,8 +113,10 @@ func getExitStartTime(now mesh.Time, group *Group) mesh.Time {
 
 // awaitsQueue reports whether flows stay on a path that is down, because a queue can delay it by more than a second.
 // The likelier a queue is, and the more a needless move would cost, the less time they reserve for the move.
-func awaitsQueue(now mesh.Time, group *Group, target *Candidate) bool {
-	current, reserve := group.getCurrent(), max(evacuationDuration, searchTimeout+4*target.Timeout) // target may fail during the move.
+func awaitsQueue(now mesh.Time, group *Group, plan *Plan) bool {
+	current, target := group.getCurrent(), &plan.Targets[0]
+	isCostlier := target.MeteredCount > current.MeteredCount
+	reserve := max(evacuationDuration, searchTimeout+4*target.Timeout) // target may fail during the move.
 	switch {
 	case group.Policy.IsCritical():
 		return false
@@ -124,11 +126,16 @@ func awaitsQueue(now mesh.Time, group *Group, target *Candidate) bool {
 		reserve = max(evacuationDuration, 2*target.Timeout)
 	case !group.HasMovableFlow, target.Path.Site != current.Path.Site: // The dwell time or the service's failover delay sets that wait.
 		return false
-	case target.MeteredCount <= current.MeteredCount || group.Policy.Priority <= policy.LowestInteractivePriority:
+	case plan.isSubjectToGrant(group), group.isLightLocalFault() && !isCostlier: // Even a needless move overloads nothing.
+		return false
+	case !isCostlier || group.Policy.Priority <= policy.LowestInteractivePriority:
 		reserve = max(reserve, exitDuration)
 	}
 	return hasTimeFor(now, group, reserve)
 }
+
+// isLightLocalFault reports whether the local uplink is silent, and the others can easily take its flows. No other gateway then moves.
+func (g *Group) isLightLocalFault() bool { return g.IsLocalUplinkSilent && g.IsLocalLoadLight }
 
 // hasReplacement reports whether the best candidate meets the SLA, or lacks nothing but the packets that it lost in an outage.
 // That is likelier to have been repaired than to recur, and a search would take longer than the outage has yet.

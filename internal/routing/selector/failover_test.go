@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -28,6 +29,7 @@ func TestFailOver(t *testing.T) {
 	)
 	good, stale := newPath(isp, 40), newPath(isp, 40, withRoundTripAge(time.Second))
 	moved := outcome{reason: mesh.ReasonPathFailed, target: isp}
+	markLightLocalFault := func(g *selector.Group) { g.IsLocalUplinkSilent, g.IsLocalLoadLight = true, true }
 	for name, testCase := range map[string]struct {
 		group    *selector.Group
 		modify   func(g *selector.Group)
@@ -72,8 +74,15 @@ func TestFailOver(t *testing.T) {
 		"its test cannot start within 3 s": {
 			group: newFailingGroup(voice, down, lateAge, good), modify: func(g *selector.Group) { g.Paths[0].IsOverdue = false }, expected: moved,
 		},
-		"flow that is not critical waits for a queue":  {group: newFailingGroup(bulk, down, 500*time.Millisecond, good)},
-		"that wait is short without a sign of one":     {group: newFailingGroup(bulk, down, time.Second, good), expected: moved},
+		"flow that is not critical waits for a queue": {group: newFailingGroup(bulk, down, 500*time.Millisecond, good)},
+		"that wait is short without a sign of one":    {group: newFailingGroup(bulk, down, time.Second, good), expected: moved},
+		"a grant replaces that wait": {
+			group: newFailingGroup(bulk, down, earlyAge, newPath(isp, 40, withGrant(newGrant(1, 8)))), expected: moved,
+		},
+		"a lightly loaded local uplink is left at once": {
+			group: newFailingGroup(bulk, down, earlyAge, good), modify: markLightLocalFault, expected: moved,
+		},
+		"but not for a metered one":                    {group: newFailingGroup(bulk, down, earlyAge, newPath(lte, 40)), modify: markLightLocalFault},
 		"it is long before a move to a metered uplink": {group: newFailingGroup(bulk, down, time.Second, newPath(lte, 40))},
 		"overflowing queue takes every round trip, but data crosses it": {
 			group: newFailingGroup(bulk, down, lateAge, good), modify: func(g *selector.Group) {
@@ -115,6 +124,16 @@ func TestFailureOfALightlyLoadedLocalUplinkIsNotPaced(t *testing.T) {
 			if share := newPlanner().FailOver(now, group).Share; share <= 0 || (share == 1) != (isLocal && isLight) {
 				t.Errorf("IsLocalUplinkSilent %t, IsLocalLoadLight %t: share %v, expected 1 only for both", isLocal, isLight, share)
 			}
+		}
+	}
+}
+
+func TestFlowLeavesInTimeWithoutAGrant(t *testing.T) {
+	refused := newPath(isp, 40, withGrant(grant.Grant{State: grant.StateWaiting}))
+	for age, expectedShare := range map[time.Duration]float64{200 * time.Millisecond: 0, 2 * time.Second: 0, 2100 * time.Millisecond: 1} {
+		group := newFailingGroup(bulk, selector.LivenessDown, age, refused)
+		if plan := newPlanner().FailOver(now, group); plan.Share != expectedShare || (plan.Demand.Uplinks == 0) != (expectedShare == 1) {
+			t.Errorf("after %v: share %v and demand %+v, expected share %v and a demand for the rest", age, plan.Share, plan.Demand, expectedShare)
 		}
 	}
 }
