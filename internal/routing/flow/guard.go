@@ -15,6 +15,7 @@ type Evidence struct {
 	EarlierRoundTripTime mesh.Time
 	IsMissing            bool // a packet of the path is missing
 	HasFailed            bool // in P5's sense, by a verdict that is still valid
+	HasStreamFailed      bool // its dense data has stopped for as long as P5 demands, which suffices for flows with a second path
 	HasAnswered          bool // an answer to a probe, however late, has arrived within mesh.MaxMeasurementAge
 }
 
@@ -82,7 +83,8 @@ func (t *Table) describeTransition(now mesh.Time, current pathPair, decision *De
 			evidence := t.selector.GetEvidence(now, path)
 			// The verdict on a very slow path precedes the answers to its requests. Only a failover's deadline justifies that.
 			mayWait := evidence.HasAnswered && decision.Reason == mesh.ReasonDefaultPath
-			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || evidence.HasFailed && !mayWait
+			hasFailed := evidence.HasFailed || evidence.HasStreamFailed && current.second.Exists()
+			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || hasFailed && !mayWait
 		}
 	}
 	if decision.Reason == mesh.ReasonDefaultPath {

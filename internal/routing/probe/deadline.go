@@ -34,6 +34,29 @@ func (m *Monitor) FailureDeadline() mesh.Time {
 	)
 }
 
+// HasStreamFailed reports whether a dense data stream has stopped on the path for so long that flows with a second path
+// may replace it before its deadline, as they must to survive the next fault. A queue can hardly fill between two packets of such a stream.
+func (m *Monitor) HasStreamFailed(now mesh.Time) bool {
+	if m.state != StateDown || !m.isTesting() || !m.hadDenseStream() {
+		return false
+	}
+	timeout := m.Timeout(now)
+	return now >= m.verdict.getFailureTime(limits{timeout: timeout, deadline: m.getStreamFailureTime(timeout)})
+}
+
+// hadDenseStream reports whether data arrived densely until the present suspicion, with no sign of a queue.
+func (m *Monitor) hadDenseStream() bool {
+	return m.data.isActive(m.suspicionTime) && m.data.showsMisses && m.data.getSilenceLimit() < probeIntervals[RateFast] && !m.hasRoundTripGrown()
+}
+
+// getStreamFailureTime returns when both the data and the running test have shown the silence that P5 calls a failure.
+func (m *Monitor) getStreamFailureTime(timeout time.Duration) mesh.Time {
+	return max(m.test.startTime.Add(timeout), m.getDeliveryTime().Add(m.roundTrip+probeIntervals[RateFast])).Add(failureSilence)
+}
+
+// hasRoundTripGrown reports whether a queue may have been filling when the present suspicion began.
+func (m *Monitor) hasRoundTripGrown() bool { return m.suspicionTime.Sub(m.growthTime) < failureSilence }
+
 // SetMoveDuration sets the time that the gateway needs to move all of its flows, which may share a failed uplink.
 func (p *Prober) SetMoveDuration(duration time.Duration) {
 	for _, shard := range p.shards {
@@ -69,6 +92,5 @@ func (m *Monitor) getDeliveryTime() mesh.Time {
 // The peer holds its echo until one gets through, so an outage that only changes its direction seems to end, although no round trip
 // that begins afterwards completes. An outage that ended with a longer round trip was a queue instead, and has lost nothing.
 func (m *Monitor) hasUnconfirmedRecovery() bool {
-	wasQueue := m.suspicionTime.Sub(m.growthTime) < failureSilence
-	return m.lastRoundTripTime < m.outageEndTime && !wasQueue && m.suspicionTime.Sub(m.outageOnsetTime) < mesh.MaxFailoverTime
+	return m.lastRoundTripTime < m.outageEndTime && !m.hasRoundTripGrown() && m.suspicionTime.Sub(m.outageOnsetTime) < mesh.MaxFailoverTime
 }

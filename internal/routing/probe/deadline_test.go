@@ -104,3 +104,20 @@ func TestRoundTripBetweenTwoOutagesSeparatesThem(t *testing.T) {
 		t.Errorf("onset %v, expected the end of the first outage at %v", onsetTime, firstEndTime)
 	}
 }
+
+func TestDenseStreamFailsBeforeTheDeadline(t *testing.T) {
+	for packetCount, expected := range map[uint32]time.Duration{packetsPerTick: 1400 * time.Millisecond, 0: mesh.FailureTimeout} {
+		f := newTunnelFixture(t, mesh.DataCounters{})
+		for range 3 * time.Second / tickInterval {
+			f.runTick(packetCount, packetCount)
+		}
+		monitor, failureTime := f.receiver.monitor, f.now
+		f.sender.isLinkDown = true
+		for !monitor.HasStreamFailed(f.now) && !monitor.HasFailed(f.now) && f.now.Sub(failureTime) < mesh.MaxFailoverTime {
+			f.runTick(0, 0)
+		}
+		if delay := f.now.Sub(failureTime); delay < max(promisedSilence, expected-250*time.Millisecond) || delay > expected+tickInterval {
+			t.Errorf("%d packets in a tick: failure after %v, expected about %v", packetCount, delay, expected)
+		}
+	}
+}

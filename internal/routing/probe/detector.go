@@ -71,6 +71,8 @@ type limits struct {
 	// deadline is when flows need StateFailed. If it is 0, the test ends at StateDown. It ends every wait for a delayed
 	// answer, and the requests leave early enough to time out by then. It reduces neither their number nor their timeout.
 	deadline mesh.Time
+	// earlyTime is when the requests must have timed out for Monitor.HasStreamFailed, or 0.
+	earlyTime mesh.Time
 }
 
 // capAtDeadline returns instant, or the time leadTime before the deadline if that is earlier.

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -62,7 +63,7 @@ func (v *verdict) getRequestTime(l limits) mesh.Time {
 		return v.requestTimes[count-1]
 	}
 	lastTime := v.requestTimes[count-1]
-	remainingTime := l.deadline.Sub(lastTime) - l.timeout - requestLeadTime
+	remainingTime := min(l.deadline, cmp.Or(l.earlyTime, mesh.Never)).Sub(lastTime) - l.timeout - requestLeadTime
 	return lastTime.Add(max(minBurstInterval, remainingTime/time.Duration(missingCount/burstSize)))
 }
 

@@ -11,9 +11,10 @@ import (
 
 // describeGroup returns group under flowPolicy as far as selector.Planner.IsSettled needs it. See describePaths for its validity.
 func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group, flowPolicy *policy.Policy) selector.Group {
-	s.states = append(s.states[:0], s.describePathInUse(now, u))
 	if group.Second.Exists() {
-		s.states = append(s.states, s.describePathInUse(now, s.inUseByPath[group.Second.Path]))
+		s.states = append(s.states[:0], s.describePathOfPair(now, u), s.describePathOfPair(now, s.inUseByPath[group.Second.Path]))
+	} else {
+		s.states = append(s.states[:0], s.describePathInUse(now, u))
 	}
 	described := selector.Group{
 		Policy: flowPolicy, Paths: s.states, Second: group.Second, Timers: u.timers, Elapsed: s.elapsed,

@@ -68,7 +68,7 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 	}
 	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
 		return flow.Evidence{
-			IsMissing: true, HasFailed: monitor.HasFailed(now),
+			IsMissing: true, HasFailed: monitor.HasFailed(now), HasStreamFailed: monitor.HasStreamFailed(now),
 			EarlierRoundTripTime: monitor.LastRoundTripTime(), HasAnswered: monitor.HasAnswered(now),
 		}
 	}
@@ -88,6 +88,15 @@ func (s *Steering) describePathInUse(now mesh.Time, u *pathInUse) selector.PathS
 		return selector.PathState{Path: u.path, Liveness: selector.LivenessFailed, IsUplinkSilent: true, Estimate: &estimator.Estimate{}}
 	}
 	return s.describeMonitor(now, u.monitor)
+}
+
+// describePathOfPair is describePathInUse for flows with a second path, which need not wait for the deadline.
+func (s *Steering) describePathOfPair(now mesh.Time, u *pathInUse) selector.PathState {
+	state := s.describePathInUse(now, u)
+	if state.Liveness == selector.LivenessDown && u.monitor.HasStreamFailed(now) {
+		state.Liveness, state.HasFailed = selector.LivenessFailed, true
+	}
+	return state
 }
 
 // describePaths returns the states of the monitored paths to sites, for a new flow. They are valid until the next call, or one of describeGroup.
