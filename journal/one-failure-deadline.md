@@ -20,7 +20,13 @@ A standby can start its copies on `down` or earlier, and silence in the data str
 | A pair within its dwell time | Keeps a silent first path until the verdict, with its offer stored | Dropping it at 1.7 s, after which it could add no path for 30 s. An earlier verdict for pairs, which was their part of [bug 243](bug-243-deep-buffer.md) |
 | A relay's pause | The relay drops what it held ([bug 573](bug-573-failure-at-end-of-relay-pause.md)) | Any rule at the owner, which cannot tell it from a queue |
 
-The pair's choice has a price: within its dwell time, a flow replaces a path 2.8 s after its failure instead of 1.2 s. Outside it, the time is still 1.2 s.
+That choice for pairs cost too much, as two other developers (models) found. Within its dwell time a pair replaced a path after 2.8 s instead of 1.2 s, and could not escape outages of 2 s.
+So a pair now takes P5's silence as proof if a dense data stream has stopped (`HasStreamFailed`). A queue would have to grow over ten times faster than time passes to imitate that. Flows with one path keep the full deadline, as at `ea1317e`.
+
+| Avoidable % of critical flows, simulated | `ea1317e` | Pairs wait for the deadline | With `HasStreamFailed` |
+|---|--:|--:|--:|
+| `peering-failure --scale 0.03 --hub-load 10000 --warmup 12s`, seed 2 | 2.29 | 3.72 | 2.14 |
+| Family `triple-failure`, 40 gateways, 3 seeds | 0.47 | 0.60 | 0.49 |
 
 ## The wait for a queue
 
@@ -46,6 +52,30 @@ At 3,000 gateways (simulated, `main-job`, seed 101, one run, before that last ru
 | `ea1317e` | 0.710 / 0.062 | 1,394 / 2,104 | 1,402 / 2,117 | 700 | 0 |
 | One deadline | 0.626 / 0.058 | 807 / 2,159 | 1,309 / 2,225 | 0 | 0 |
 
+## Moves at `down`
+
+With grants, flows towards a hub no longer wait for a queue. Neither do those on a silent local uplink with a light load, which no other gateway shares. The two rules were only measured together. All figures are simulated.
+
+| Avoidable %, all / critical | Grants, with the wait | Without it |
+|---|--:|--:|
+| `main-job --scale 0.03 --hub-load 3000`, seed 2 | 0.98 / 0.077 | 0.73 / 0.067 |
+| The same, seed 4 | 0.80 / 0.059 | 0.52 / 0.063 |
+| `herd` at that size, mean of seeds 2 to 10 | 0.44 / 0.021 | 0.52 / 0.025 |
+| `herd-small-flows`, likewise | 1.58 / 0.020 | 1.38 / 0.020 |
+
+Three of the ten pairs of herd runs had equal figures, and the others differ in both directions. The four pairs that were inspected had no `path_failed` move at all, so the differences are probably chance.
+
+| `main-job`, 3,000 gateways, no violation | Avoidable %, all / critical | First trunk: recovery p50 / p99 ms | Busiest trunk | Its overload, ms |
+|---|--:|--:|--:|--:|
+| Seed 101, `ea1317e` | 0.710 / 0.062 | 1,394 / 2,104 | 1,402 / 2,117 | 700 |
+| Seed 101, grants with the wait, on an intermediate build | 0.462 / 0.059 | 740 / 1,086 | 928 / 1,451 | 0 |
+| Seed 101, grants and moves at `down` | 0.280 / 0.059 | 478 / 1,131 | 527 / 970 | 0 |
+| Seed 103, `ea1317e` | 0.706 / 0.058 | 1,390 / 2,088 | 1,405 / 2,120 | 510 |
+| Seed 103, also with `HasStreamFailed` | 0.293 / 0.056 | 486 / 1,084 | 584 / 1,101 | 0 |
+
+The cost is false failovers. In two seeds with 40 gateways they rose from 0 to 9 in `noisy-day`, from 1 to 20 in `second-fault` and from 15 to 19 in `bufferbloat`, whose critical time rose from 0.31% to 0.41%, which is not traced.
+What remains of the half second is presumably detection: the first miss on a sparse path, and then a test that outlasts a spike. A standby and suspicion from the data stream address that.
+
 ## Tests that changed
 
 | Test | Change | Why |
@@ -58,6 +88,7 @@ At 3,000 gateways (simulated, `main-job`, seed 101, one run, before that last ru
 | `TestTrunkThatShrinksCausesNoFailover` | The same queues move no dwelling flow, and none to a metered uplink | Other flows may move on suspicion |
 | `TestQueueBeyondTheWaitIsExpectedToCauseFailover` | `TestQueueMovesAFlowAtMostOnceInADwellTime` | Likewise |
 | `TestQueueAtServiceSiteIsExpectedToCauseFailover`, `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` | Deleted | The first expected a permitted move. The second repeated the expected failure of bug 243 |
+| `TestTransfersDoNotFailOverFromATrunkThatShrinks`, with real packets | `TestTransfersSurviveATrunkThatShrinks`: the same fault. The transfers progress in every phase, and none fails over twice | On a loaded machine 4 of 24 transfers left once, outside their dwell time, which P5 permits. An overflowing queue can take every probe until the last wait ends. Only virtual time can exclude that |
 | `TestFailureStaysConfirmedWhileFlowsWait` | Begins after 3 s instead of 2 | The verdict comes at the deadline |
 | `TestRelayDiscardsPacketsThatWaitedThroughALongPause` | Its packet that must arrive waits 250 ms instead of 1 s | Bug 573 |
 | The detector's tests of the 1.1 s silence and of `minFailureAge` | `TestFailureDeadline`, and a verdict exactly at the deadline | The deadline holds that silence now. `TestOnlyFailureOverridesDwellTime` is unchanged |
@@ -67,5 +98,7 @@ At 3,000 gateways (simulated, `main-job`, seed 101, one run, before that last ru
 
 Seed 910285 broke P5, also at `ea1317e`. A peer rebooted in 93 ms behind 4.2 s of delay, so the packets in flight reached a process without their keys, and the path was silent for a round trip.
 On a slow path the deadline now counts from the restart (`TestRestartOfPeerKeepsDwellingFlowOnSlowPath`).
+
+Of about 345 new seeds, run during the work on two intermediate builds, three had a violation. [Bug 671](bug-671-untraced-seeds.md) has the first.
 
 Seed 910260 is another form of [bug 321](bug-321-slow-default-path.md): the owner paused for 7.7 s while a first flow waited, and the pause used up the wait for a slow default path.
