@@ -40,14 +40,22 @@ The gateway's own budget did not bind: it grew with the paths that the search ad
 
 With 3,000 gateways and seed 101. The target for `futile-search` is 300 / 800.
 
-| `futile-search` | `ea1317e` | After the first five steps |
-|---|--:|--:|
-| Control traffic | 1,011 / 7,250 | **322 / 1,001** |
-| The busiest hub, Mbit/s | 299 | 92 |
-| Relayed packets a second at `dc-midwest` | 90,610 | 10,689 |
-| An idle metered uplink, scaled to GB a month: mean / highest | 52 / 1,412 | 10 / 156 |
-| Avoidable time, all / critical | 0.778% / 0.063% | 0.713% / 0.056% |
-| Violations | 4 (`symmetry`) | 0 |
+| `futile-search` | `ea1317e` | After the first five steps | After all, and with [grants](grants.md) |
+|---|--:|--:|--:|
+| Control traffic | 1,011 / 7,250 | 322 / 1,001 | **311 / 903** |
+| The busiest hub, Mbit/s | 299 | 92 | 102 |
+| Relayed packets a second at `dc-midwest` | 90,610 | 10,689 | 16,360 |
+| An idle metered uplink, scaled to GB a month: mean / highest | 52 / 1,412 | 10 / 156 | 10 / 229 |
+| Avoidable time, all / critical | 0.778% / 0.063% | 0.713% / 0.056% | 0.370% / 0.062% |
+| Its parts in flow-seconds: latency, loss, rate limits | 1,683, 566, 13,719 | 1,778, 1,054, 11,765 | 1,528, **873**, 5,041 |
+| Violations | 4 (`symmetry`) | 0 | 0 |
+| The simulation's core-minutes, on a busy machine | 80 | 36 | 32 |
+
+Both targets are missed, by 4% and 13%. The lower avoidable time of the last column is that of rate limits, which came with the changes to rate control.
+The last five steps gained less here than with 310 gateways, and the hub's load rose between the two runs. That was not traced.
+
+`main-job` has no violation, and 0.467% / 0.057% of avoidable time where `ea1317e` has 0.710% / 0.062%. That gain is the failure deadline's and the grants'.
+Its control traffic is 180 / 412, and was 183 / 414. Seeds 103 and 105 were not run for either scenario.
 
 A healthy day (`veltora`, 101 gateways) costs 157 kbit/s, 0.5 GB a month on an idle metered uplink and 0.68% of a core, before and after.
 
