@@ -40,34 +40,34 @@ All figures are simulated, with the modelled data plane, on virtual EPYC cores o
 
 The first runs already violated `dwell` in `bufferbloat`: flows left a full line that delivered 98% as if it had failed.
 
-## Five more families, and the baselines of `5660effc`
+## Five more families, and the baselines of `7614c792`
 
 `triple-failure`, `starved-class`, `hidden-policer`, `futile-degradation` and `short-flows` are the faults that standbys, grants and repair must handle. Their first baseline runs are of `ea1317e`'s routing.
 The table has the ratios of avoidable time to the previous baselines, which these runs replaced: simulated, 40 gateways, three tuning seeds, no violation. With three seeds, one family's ratio is noisy.
 
 | Family | With hub load: critical % (ratio) | All % (ratio) | Without: critical % (ratio) | All % (ratio) |
 |---|--:|--:|--:|--:|
-| `hard-failure` | 0.171 (0.991) | 0.64 (0.773) | 0.162 (1.15) | 0.606 (0.754) |
-| `one-way-failure` | 0.114 (1.35) | 0.631 (0.582) | 0.0732 (0.981) | 0.578 (0.586) |
-| `second-fault` | 0.549 (1.06) | 2.3 (0.876) | 0.522 (1.03) | 2.24 (0.88) |
-| `light-line-loss` | 0.386 (1.73) | 0.427 (1.18) | 0.24 (0.979) | 0.49 (1.42) |
-| `heavy-line-loss` | 0.0852 (1.18) | 0.244 (0.979) | 0.0773 (1.04) | 0.214 (0.988) |
-| `bursty-line-loss` | 0.802 (1.06) | 1.36 (0.985) | 0.867 (0.909) | 1.28 (0.964) |
-| `light-trunk-loss` | 0.57 (1) | 0.418 (1.01) | 0.461 (0.836) | 0.381 (0.917) |
-| `heavy-trunk-loss` | 0.0175 (0.597) | 1.74 (0.963) | 0.0157 (0.763) | 0.606 (0.938) |
-| `bursty-trunk-loss` | 2.04 (0.878) | 1.58 (1.02) | 1.78 (0.861) | 1.36 (0.983) |
-| `flapping` | 0.0516 (1.02) | 0.398 (0.822) | 0.048 (0.997) | 0.39 (0.806) |
-| `slow-drift` | 0.216 (0.509) | 0.729 (0.748) | 0.345 (0.943) | 0.831 (0.989) |
-| `handovers` | 0.358 (0.915) | 0.614 (0.977) | 0.364 (1.04) | 0.606 (0.974) |
-| `bufferbloat` | 0.249 (0.826) | 0.74 (0.572) | 0.213 (0.825) | 0.624 (0.57) |
-| `herd` | 0.0797 (0.982) | 1.2 (0.96) | 0.0937 (1.4) | 1.25 (0.59) |
-| `excess-demand` | 0.204 (0.582) | 4.71 (0.848) | 0.21 (0.735) | 3.43 (0.738) |
-| `cellular-failover` | 0.179 (1.11) | 0.823 (1.08) | 0.204 (1.14) | 0.797 (0.977) |
-| `dark-datacenter` | 1.02 (1.01) | 0.583 (0.968) | 0.97 (0.993) | 0.445 (0.982) |
-| `noisy-day` | 0.0382 (0.958) | 0.0506 (0.98) | 0.0335 (0.984) | 0.0454 (1.01) |
-| `triple-failure` | 0.582 (1.24) | 1.31 (1.09) | 0.483 (1.17) | 1.4 (1.24) |
-| `starved-class` | 0.032 (0.981) | 1.02 (0.783) | 0.0275 (0.983) | 0.474 (0.499) |
-| `hidden-policer` | 0.0243 (0.917) | 1.23 (0.762) | 0.0482 (1.54) | 1.23 (0.937) |
-| `futile-degradation` | 0.132 (1.16) | 2.6 (1.02) | 0.1 (0.994) | 2.96 (1.16) |
-| `short-flows` | 0.388 (0.973) | 1.09 (0.907) | 0.339 (1.05) | 0.91 (0.864) |
-| **Score** | 0.186 (0.969) | 0.827 (0.895) | 0.176 (1) | 0.725 (0.876) |
+| `hard-failure` | 0.225 (1.3) | 0.666 (0.804) | 0.157 (1.12) | 0.607 (0.755) |
+| `one-way-failure` | 0.11 (1.3) | 0.638 (0.588) | 0.0761 (1.02) | 0.579 (0.587) |
+| `second-fault` | 0.554 (1.07) | 2.39 (0.914) | 0.52 (1.03) | 2.22 (0.872) |
+| `light-line-loss` | 0.261 (1.17) | 0.356 (0.986) | 0.304 (1.24) | 0.507 (1.47) |
+| `heavy-line-loss` | 0.0733 (1.02) | 0.242 (0.97) | 0.0729 (0.977) | 0.222 (1.03) |
+| `bursty-line-loss` | 1 (1.32) | 1.51 (1.1) | 0.94 (0.986) | 1.32 (0.996) |
+| `light-trunk-loss` | 0.595 (1.05) | 0.432 (1.05) | 0.616 (1.12) | 0.409 (0.985) |
+| `heavy-trunk-loss` | 0.021 (0.715) | 1.77 (0.981) | 0.0167 (0.814) | 0.575 (0.891) |
+| `bursty-trunk-loss` | 2.1 (0.901) | 1.58 (1.02) | 2.01 (0.971) | 1.39 (1) |
+| `flapping` | 0.0485 (0.958) | 0.401 (0.827) | 0.0483 (1) | 0.377 (0.78) |
+| `slow-drift` | 0.573 (1.35) | 1.14 (1.17) | 0.396 (1.08) | 0.749 (0.892) |
+| `handovers` | 0.373 (0.952) | 0.594 (0.945) | 0.378 (1.08) | 0.591 (0.951) |
+| `bufferbloat` | 0.282 (0.936) | 0.636 (0.492) | 0.246 (0.954) | 0.615 (0.562) |
+| `herd` | 0.0883 (1.09) | 1.52 (1.22) | 0.0996 (1.49) | 0.396 (0.187) |
+| `excess-demand` | 0.16 (0.456) | 4.63 (0.833) | 0.201 (0.7) | 3.92 (0.842) |
+| `cellular-failover` | 0.185 (1.15) | 0.843 (1.11) | 0.206 (1.15) | 0.805 (0.987) |
+| `dark-datacenter` | 1 (0.984) | 0.574 (0.953) | 0.846 (0.865) | 0.407 (0.898) |
+| `noisy-day` | 0.0375 (0.941) | 0.0534 (1.03) | 0.0355 (1.04) | 0.046 (1.02) |
+| `triple-failure` | 0.493 (1.05) | 1.33 (1.11) | 0.536 (1.3) | 1.35 (1.2) |
+| `starved-class` | 0.0322 (0.989) | 0.754 (0.577) | 0.0272 (0.973) | 0.553 (0.582) |
+| `hidden-policer` | 0.0423 (1.6) | 1.25 (0.774) | 0.0377 (1.2) | 1.16 (0.881) |
+| `futile-degradation` | 0.124 (1.09) | 2.64 (1.04) | 0.103 (1.02) | 2.29 (0.898) |
+| `short-flows` | 0.383 (0.961) | 1.1 (0.919) | 0.339 (1.05) | 0.92 (0.874) |
+| **Score** | 0.197 (1.03) | 0.84 (0.909) | 0.183 (1.04) | 0.685 (0.828) |
