@@ -87,7 +87,7 @@ What remains of the half second is presumably detection: the first miss on a spa
 | The expected failures of bugs 572 and 573, and of bug 243 for a pair | Assert the promise | They pass |
 | `TestTrunkThatShrinksCausesNoFailover` | The same queues move no dwelling flow, and none to a metered uplink | Other flows may move on suspicion |
 | `TestQueueBeyondTheWaitIsExpectedToCauseFailover` | `TestQueueMovesAFlowAtMostOnceInADwellTime` | Likewise |
-| `TestQueueAtServiceSiteIsExpectedToCauseFailover`, `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` | Deleted | The first expected a permitted move. The second repeated the expected failure of bug 243 |
+| `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` | Deleted | It repeated the expected failure of bug 243 |
 | `TestTransfersDoNotFailOverFromATrunkThatShrinks`, with real packets | `TestTransfersSurviveATrunkThatShrinks`: the same fault. The transfers progress in every phase, and none fails over twice | On a loaded machine 4 of 24 transfers left once, outside their dwell time, which P5 permits. An overflowing queue can take every probe until the last wait ends. Only virtual time can exclude that |
 | `TestFailureStaysConfirmedWhileFlowsWait` | Begins after 3 s instead of 2 | The verdict comes at the deadline |
 | `TestRelayDiscardsPacketsThatWaitedThroughALongPause` | Its packet that must arrive waits 250 ms instead of 1 s | Bug 573 |
@@ -99,6 +99,19 @@ What remains of the half second is presumably detection: the first miss on a spa
 Seed 910285 broke P5, also at `ea1317e`. A peer rebooted in 93 ms behind 4.2 s of delay, so the packets in flight reached a process without their keys, and the path was silent for a round trip.
 On a slow path the deadline now counts from the restart (`TestRestartOfPeerKeepsDwellingFlowOnSlowPath`).
 
-Of about 345 new seeds, run during the work on two intermediate builds, three had a violation. [Bug 671](bug-671-untraced-seeds.md) has the first.
+Of about 340 new seeds, run during the work on two intermediate builds, three had a violation. [Bug 671](bug-671-untraced-seeds.md) has the first.
+
+Of 88 more on the final build, seed 911019 had one: [bug 710](bug-710-binding-after-site-change.md).
 
 Seed 910260 is another form of [bug 321](bug-321-slow-default-path.md): the owner paused for 7.7 s while a first flow waited, and the pause used up the wait for a slow default path.
+
+## Review
+
+An independent review by a model found the checker's and the audit's allowances equal to the contract, and the replaced tests as strict, except:
+
+| Finding | Outcome |
+|---|---|
+| A deleted expected failure was a change of site, which no suspicion permits | Restored as [bug 711](bug-711-queue-at-service-site.md) |
+| Closing bug 572 costs a move within the dwell time: two queues in turn, whose gaps add up to the deadline | Named in the known issue of bug 243 |
+| No test had a step in delay under a dense stream, nor a relay's pause between 250 ms and 11 s | Added |
+| No mutant guards the audit's `false_failure_count`, so a gateway that calls every move `path_failed` passes the audit | Open. Only tests on constructed records cover the count |

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // fillQueue raises the inbound delay of the uplink at index of source by factor times the elapsed time, up to depth.
@@ -111,4 +113,23 @@ func TestQueueMovesAFlowAtMostOnceInADwellTime(t *testing.T) {
 		f.RunFor(10 * time.Second)
 		f.expectMoveCount(1)
 	}
+}
+
+// Until its first late packet arrives, the site looks like the dead master of a redundant pair.
+func TestQueueAtServiceSiteIsExpectedToCauseFailover(t *testing.T) {
+	f, _ := newServiceFixture(t)
+	f.applyEdit("update service service-1 failover_delay=100ms")
+	f.RunFor(3 * time.Second)
+	id := f.openSettledFlow(toService, "default")
+	site, startTime := f.decisions[id].Path.Site, f.Now
+	queue := func(isOutbound bool) (time.Duration, bool) {
+		return delayOneWay(true, min(7*f.Now.Sub(startTime), time.Second))(isOutbound)
+	}
+	f.Nodes[site-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{queue, queue, queue}
+	f.RunFor(mesh.MaxFailoverTime)
+	var violation error
+	if decision := f.decisions[id]; decision.Path.Site != site && decision.Reason == mesh.ReasonPathFailed {
+		violation = fmt.Errorf("decision %+v left site %d, which loses no packet", decision, site)
+	}
+	knownbug.ExpectFailure(t, 711, violation)
 }

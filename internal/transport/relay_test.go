@@ -12,7 +12,7 @@ func TestRelayDiscardsPacketsThatWaitedThroughALongPause(t *testing.T) {
 		if !testCase.path.IsRelayed() {
 			continue
 		}
-		for waitTime, expectedCount := range map[time.Duration]int{minSilence: 1, mesh.MaxMeasurementAge + time.Second: 0} {
+		for waitTime, expectedCount := range map[time.Duration]int{minSilence: 1, time.Second: 0, mesh.MaxMeasurementAge + time.Second: 0} {
 			network := newConnectedTestNetwork(t, testCase.source, testCase.path)
 			receiver := network.getNode(testCase.path.Site)
 			receiver.received = nil

@@ -34,14 +34,15 @@ type tunnelEnd struct {
 
 	paddingCount uint32
 	isOverBudget bool
-	isLinkDown   bool // drops the probes of this end
+	isLinkDown   bool          // drops the probes of this end
+	addedDelay   time.Duration // of the probes of this end
 }
 
 func (e *tunnelEnd) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool { return !e.isOverBudget }
 
 func (e *tunnelEnd) SendProbe(now mesh.Time, _ mesh.Path, _ mesh.Urgency, _ mesh.MessageClass, message []byte) bool {
 	if !e.isLinkDown {
-		e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
+		e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay + e.addedDelay), slices.Clone(message)})
 	}
 	return true
 }

@@ -121,3 +121,24 @@ func TestDenseStreamFailsBeforeTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The sender's probes and data gain delay at once, so nothing arrives for that long. P5 calls that no failure.
+func TestStepInDelayDoesNotFailADenseStream(t *testing.T) {
+	const step = promisedSilence - tickInterval
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	stepTime := f.now
+	for f.now.Sub(stepTime) < mesh.MaxFailoverTime {
+		packetCount := uint32(0)
+		if f.now.Sub(stepTime) >= step {
+			packetCount = packetsPerTick
+		}
+		f.sender.addedDelay = step
+		f.runTick(packetCount, packetCount)
+		if monitor := f.receiver.monitor; monitor.HasStreamFailed(f.now) || monitor.HasFailed(f.now) {
+			t.Fatalf("the path has failed %v after a step in delay of %v", f.now.Sub(stepTime), step)
+		}
+	}
+	if f.missCount == 0 {
+		t.Error("the step caused no miss")
+	}
+}
