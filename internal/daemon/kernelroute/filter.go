@@ -46,6 +46,9 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 			spec.Classes[prefix] = kernelfilter.ClassShared
 		}
 	}
+	for _, prefix := range g.Inventory.Announceable {
+		spec.Classes[prefix] = kernelfilter.ClassLocal
+	}
 	for table, prefixes := range g.groupRemotePrefixes() {
 		for _, prefix := range prefixes {
 			if table != exclusiveTable || !space.hasSpecificCover(prefix) || slices.ContainsFunc(cleartext, prefix.Overlaps) {

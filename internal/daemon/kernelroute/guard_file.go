@@ -77,7 +77,7 @@ func parseGuard(data []byte) (*Guard, error) {
 		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
 	}
 	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.SharedResolvers,
-		guard.SpaceResolvers, guard.SharedLocal, guard.Inventory.AddressSpace, guard.Inventory.Exposed,
+		guard.SpaceResolvers, guard.SharedLocal, guard.Inventory.AddressSpace, guard.Inventory.Announceable, guard.Inventory.Exposed,
 		guard.Underlay.Subnets, guard.Underlay.Overlaps, guard.Underlay.OverlappedRouters)
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)

@@ -26,6 +26,9 @@ type Inventory struct {
 	Removed []netip.Prefix `json:"removed,omitempty"`
 	// Absorbed lists the removed prefixes that a shorter route covers. Their packets follow that route.
 	Absorbed []netip.Prefix `json:"absorbed,omitempty"`
+	// Announceable lists the ranges, within a shorter prefix of the site that has a cleartext route, in which only other sites may announce
+	// routes. The guard does not follow announcements, so no packet for such a range takes the cleartext route.
+	Announceable []netip.Prefix `json:"announceable,omitempty"`
 	// Exposed lists those of Absorbed that a cleartext route of the site could send to an uplink. They are guarded like Removed. newGuard sets it.
 	Exposed []netip.Prefix `json:"exposed,omitempty"`
 }
@@ -112,6 +115,22 @@ func (v Inventory) listAddressSpaceExceptions(active *config.Config, host *hostS
 	return config.SubtractPrefixes(slices.DeleteFunc(exceptions, config.IsDefaultRoute), nil)
 }
 
+func (v Inventory) selectAnnounceablePrefixes(active *config.Config, host *hostState) (announceable []netip.Prefix) {
+	local, cleartext := active.Site(v.SiteID), slices.Concat(slices.Collect(maps.Values(host.cleartextPrefixes))...)
+	if local == nil || len(cleartext) == 0 {
+		return nil
+	}
+	own := newPrefixSet(v.listOwnPrefixes())
+	for site := range active.InstalledSites() {
+		for _, prefix := range site.PermittedPrefixes {
+			if own.hasSpecificCover(prefix) && !own.members[prefix] && !local.PermitsRoute(prefix) && slices.ContainsFunc(cleartext, prefix.Overlaps) {
+				announceable = append(announceable, prefix)
+			}
+		}
+	}
+	return config.SortPrefixes(announceable)
+}
+
 // selectInventory returns the prefixes to guard. One that was guarded before stays so until a release. saved may be nil.
 func selectInventory(input installerInput, site mesh.SiteID, saved *Guard, endpoints []netip.Addr, k *kernel, host *hostState) Inventory {
 	inventory := newInventory(input.config, site)
@@ -127,6 +146,7 @@ func selectInventory(input installerInput, site mesh.SiteID, saved *Guard, endpo
 	inventory.Removed = input.config.MergeRemovedPrefixes(previous.listAllPrefixes(), isNewestVersion)
 	inventory.Absorbed = input.config.MergeAbsorbedPrefixes(previous.Absorbed, slices.Concat(previous.Remote, previous.Removed), isNewestVersion)
 	inventory.Remote = inventory.selectRemotePrefixes(input.config, previous, endpoints, host)
+	inventory.Announceable = inventory.selectAnnounceablePrefixes(input.config, host)
 	if inventory.Version < previous.Version {
 		inventory.extendAddressSpace(previous.AddressSpace)
 	}
@@ -191,7 +211,8 @@ func (v Inventory) listAllPrefixes() []netip.Prefix {
 
 // intersectOwnPrefixes returns the parts of prefixes that belong to the site or its services. A part may contain longer remote prefixes.
 func (v Inventory) intersectOwnPrefixes(prefixes []netip.Prefix) []netip.Prefix {
-	own, remote, selected := newPrefixSet(v.listOwnPrefixes()), newPrefixSet(v.listDiscardedPrefixes()), newPrefixSet(prefixes)
+	own, selected := newPrefixSet(v.listOwnPrefixes()), newPrefixSet(prefixes)
+	remote := newPrefixSet(append(v.listDiscardedPrefixes(), v.Announceable...))
 	return slices.DeleteFunc(append(v.listOwnPrefixes(), prefixes...), func(prefix netip.Prefix) bool {
 		return !selected.findCovering(prefix).IsValid() || own.findCovering(prefix).Bits() <= remote.findCovering(prefix).Bits()
 	})
@@ -202,7 +223,7 @@ func (v Inventory) isSameSite(other Inventory) bool {
 }
 
 func (v Inventory) hasSamePrefixes(other Inventory) bool {
-	return v.isSameSite(other) && slices.Equal(v.AddressSpace, other.AddressSpace) &&
+	return v.isSameSite(other) && slices.Equal(v.AddressSpace, other.AddressSpace) && slices.Equal(v.Announceable, other.Announceable) &&
 		slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) &&
 		slices.Equal(v.Remote, other.Remote) && slices.Equal(v.Removed, other.Removed) && slices.Equal(v.Absorbed, other.Absorbed)
 }
