@@ -40,34 +40,34 @@ All figures are simulated, with the modelled data plane, on virtual EPYC cores o
 
 The first runs already violated `dwell` in `bufferbloat`: flows left a full line that delivered 98% as if it had failed.
 
-## Five more families, and the baselines of `7614c792`
+## Five more families, and the baselines of `27d2e87a`
 
 `triple-failure`, `starved-class`, `hidden-policer`, `futile-degradation` and `short-flows` are the faults that standbys, grants and repair must handle. Their first baseline runs are of `ea1317e`'s routing.
 The table has the ratios of avoidable time to the previous baselines, which these runs replaced: simulated, 40 gateways, three tuning seeds, no violation. With three seeds, one family's ratio is noisy.
 
 | Family | With hub load: critical % (ratio) | All % (ratio) | Without: critical % (ratio) | All % (ratio) |
 |---|--:|--:|--:|--:|
-| `hard-failure` | 0.225 (1.3) | 0.666 (0.804) | 0.157 (1.12) | 0.607 (0.755) |
-| `one-way-failure` | 0.11 (1.3) | 0.638 (0.588) | 0.0761 (1.02) | 0.579 (0.587) |
-| `second-fault` | 0.554 (1.07) | 2.39 (0.914) | 0.52 (1.03) | 2.22 (0.872) |
+| `hard-failure` | 0.196 (1.13) | 0.584 (0.704) | 0.151 (1.07) | 0.537 (0.668) |
+| `one-way-failure` | 0.076 (0.897) | 0.503 (0.464) | 0.0733 (0.982) | 0.449 (0.455) |
+| `second-fault` | 0.558 (1.08) | 2.19 (0.837) | 0.516 (1.02) | 2.06 (0.807) |
 | `light-line-loss` | 0.261 (1.17) | 0.356 (0.986) | 0.304 (1.24) | 0.507 (1.47) |
-| `heavy-line-loss` | 0.0733 (1.02) | 0.242 (0.97) | 0.0729 (0.977) | 0.222 (1.03) |
-| `bursty-line-loss` | 1 (1.32) | 1.51 (1.1) | 0.94 (0.986) | 1.32 (0.996) |
+| `heavy-line-loss` | 0.0731 (1.01) | 0.242 (0.97) | 0.0729 (0.976) | 0.222 (1.03) |
+| `bursty-line-loss` | 0.915 (1.21) | 1.51 (1.1) | 0.971 (1.02) | 1.28 (0.962) |
 | `light-trunk-loss` | 0.595 (1.05) | 0.432 (1.05) | 0.616 (1.12) | 0.409 (0.985) |
-| `heavy-trunk-loss` | 0.021 (0.715) | 1.77 (0.981) | 0.0167 (0.814) | 0.575 (0.891) |
-| `bursty-trunk-loss` | 2.1 (0.901) | 1.58 (1.02) | 2.01 (0.971) | 1.39 (1) |
-| `flapping` | 0.0485 (0.958) | 0.401 (0.827) | 0.0483 (1) | 0.377 (0.78) |
-| `slow-drift` | 0.573 (1.35) | 1.14 (1.17) | 0.396 (1.08) | 0.749 (0.892) |
-| `handovers` | 0.373 (0.952) | 0.594 (0.945) | 0.378 (1.08) | 0.591 (0.951) |
-| `bufferbloat` | 0.282 (0.936) | 0.636 (0.492) | 0.246 (0.954) | 0.615 (0.562) |
-| `herd` | 0.0883 (1.09) | 1.52 (1.22) | 0.0996 (1.49) | 0.396 (0.187) |
-| `excess-demand` | 0.16 (0.456) | 4.63 (0.833) | 0.201 (0.7) | 3.92 (0.842) |
-| `cellular-failover` | 0.185 (1.15) | 0.843 (1.11) | 0.206 (1.15) | 0.805 (0.987) |
-| `dark-datacenter` | 1 (0.984) | 0.574 (0.953) | 0.846 (0.865) | 0.407 (0.898) |
-| `noisy-day` | 0.0375 (0.941) | 0.0534 (1.03) | 0.0355 (1.04) | 0.046 (1.02) |
-| `triple-failure` | 0.493 (1.05) | 1.33 (1.11) | 0.536 (1.3) | 1.35 (1.2) |
-| `starved-class` | 0.0322 (0.989) | 0.754 (0.577) | 0.0272 (0.973) | 0.553 (0.582) |
-| `hidden-policer` | 0.0423 (1.6) | 1.25 (0.774) | 0.0377 (1.2) | 1.16 (0.881) |
-| `futile-degradation` | 0.124 (1.09) | 2.64 (1.04) | 0.103 (1.02) | 2.29 (0.898) |
-| `short-flows` | 0.383 (0.961) | 1.1 (0.919) | 0.339 (1.05) | 0.92 (0.874) |
-| **Score** | 0.197 (1.03) | 0.84 (0.909) | 0.183 (1.04) | 0.685 (0.828) |
+| `heavy-trunk-loss` | 0.0249 (0.848) | 2.04 (1.13) | 0.0167 (0.814) | 0.575 (0.891) |
+| `bursty-trunk-loss` | 1.96 (0.839) | 1.4 (0.903) | 1.74 (0.841) | 1.37 (0.991) |
+| `flapping` | 0.0481 (0.949) | 0.273 (0.563) | 0.046 (0.955) | 0.264 (0.546) |
+| `slow-drift` | 0.573 (1.35) | 1.14 (1.17) | 0.41 (1.12) | 0.748 (0.89) |
+| `handovers` | 0.356 (0.909) | 0.595 (0.947) | 0.357 (1.02) | 0.606 (0.974) |
+| `bufferbloat` | 0.271 (0.901) | 0.648 (0.501) | 0.273 (1.06) | 0.615 (0.562) |
+| `herd` | 0.0725 (0.893) | 1.36 (1.09) | 0.123 (1.83) | 0.545 (0.258) |
+| `excess-demand` | 0.169 (0.484) | 4.61 (0.831) | 0.217 (0.756) | 3.77 (0.81) |
+| `cellular-failover` | 0.182 (1.13) | 0.79 (1.04) | 0.205 (1.15) | 0.757 (0.927) |
+| `dark-datacenter` | 1.02 (1.01) | 0.583 (0.967) | 0.97 (0.993) | 0.449 (0.992) |
+| `noisy-day` | 0.0374 (0.939) | 0.0528 (1.02) | 0.0354 (1.04) | 0.0472 (1.05) |
+| `triple-failure` | 0.458 (0.974) | 1.28 (1.06) | 0.429 (1.04) | 1.23 (1.1) |
+| `starved-class` | 0.032 (0.982) | 0.866 (0.662) | 0.0274 (0.983) | 0.643 (0.676) |
+| `hidden-policer` | 0.0252 (0.949) | 1.11 (0.685) | 0.0378 (1.21) | 1.07 (0.814) |
+| `futile-degradation` | 0.104 (0.911) | 2.74 (1.08) | 0.106 (1.05) | 2.84 (1.11) |
+| `short-flows` | 0.378 (0.949) | 0.986 (0.823) | 0.325 (1.01) | 0.814 (0.774) |
+| **Score** | 0.185 (0.965) | 0.802 (0.867) | 0.183 (1.04) | 0.673 (0.813) |
