@@ -99,9 +99,11 @@ What remains of the half second is presumably detection: the first miss on a spa
 Seed 910285 broke P5, also at `ea1317e`. A peer rebooted in 93 ms behind 4.2 s of delay, so the packets in flight reached a process without their keys, and the path was silent for a round trip.
 On a slow path the deadline now counts from the restart (`TestRestartOfPeerKeepsDwellingFlowOnSlowPath`).
 
-Of about 340 new seeds, run during the work on two intermediate builds, three had a violation. [Bug 671](bug-671-untraced-seeds.md) has the first.
+Of 350 runs of new seeds on two intermediate builds, four had a violation. [Bug 671](bug-671-untraced-seeds.md) has the first. `ea1317e` ran only 42 of those seeds, with none.
 
-Of 88 more on the final build, seed 911019 had one: [bug 710](bug-710-binding-after-site-change.md).
+Seed 910196 was a regression of this design. Flows took a dead default path whose last round trip had been 8.6 s, and the deadline added that to their arrival. The round trip now counts only from the last delivery (a case of `TestFailureDeadline`).
+
+Of 88 more on a later build, seed 911019 had one: [bug 710](bug-710-binding-after-site-change.md).
 
 Seed 910260 is another form of [bug 321](bug-321-slow-default-path.md): the owner paused for 7.7 s while a first flow waited, and the pause used up the wait for a slow default path.
 

@@ -28,10 +28,9 @@ func (m *Monitor) FailureDeadline() mesh.Time {
 		deliveryTime = max(deliveryTime, m.Peer.RestartTime())
 	}
 	pause := max(0, min(m.shard.pauseDuration, m.shard.pauseEndTime.Sub(onsetTime)))
-	return max(
-		onsetTime.Add(mesh.FailureTimeout+pause-m.shard.moveDuration),
-		max(onsetTime, deliveryTime).Add(inUseInterval+m.roundTrip+failureSilence),
-	)
+	// The round trip counts from the last delivery and not from the first use, when it may be long outdated.
+	silenceTime := max(onsetTime, max(deliveryTime, m.shard.resumeTime).Add(m.roundTrip)).Add(inUseInterval)
+	return max(onsetTime.Add(mesh.FailureTimeout+pause-m.shard.moveDuration), silenceTime.Add(failureSilence))
 }
 
 // HasStreamFailed reports whether a dense data stream has stopped on the path for so long that flows with a second path

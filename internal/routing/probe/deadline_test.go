@@ -19,6 +19,9 @@ func TestFailureDeadline(t *testing.T) {
 		}, 3600 * time.Millisecond},
 		"recent first use": {func(m *Monitor) { m.demand.firstUseTime = startTime.Add(time.Second) }, 3800 * time.Millisecond},
 		"long pause":       {func(m *Monitor) { m.shard.resumeTime = startTime.Add(5 * time.Second) }, 7800 * time.Millisecond},
+		"first use of a dead path whose last round trip was long": {func(m *Monitor) {
+			m.roundTrip, m.demand.firstUseTime = 8*time.Second, startTime.Add(10*time.Second)
+		}, 12800 * time.Millisecond},
 		"short pause": {func(m *Monitor) {
 			m.shard.pauseEndTime, m.shard.pauseDuration = startTime.Add(2*time.Second), 700*time.Millisecond
 		}, 3500 * time.Millisecond},
