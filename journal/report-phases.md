@@ -29,3 +29,14 @@ That file is now read only for a thread that has run.
 | A greedy placement on one path each, then the link model's own division of the bottlenecks | Chosen. It is feasible, so a ratio below 1 is a real loss. It need not be optimal, so a ratio can exceed 1 |
 
 The reference leaves the other flows where the gateways put them. It draws its own capacity variations, because the history does not record them.
+
+## Review
+
+An independent, model-made review found the link model and avoidable time unchanged, and three faults, all fixed:
+
+- "Critical flows moved" counted flows whose second path carried every packet. After the busiest trunk failed it showed 1,581 gateways at 1.2 s, although no critical flow left its SLA.
+  That pointed at a wait which costs nothing. Such flows are now left out, so this row and those that include it are not comparable with the script's.
+- A ratio of 0 also meant "no transfers", so the suite's mean dropped the worst case. That is now `null`.
+- The limit, which is the last one's, stood beside the median without saying so.
+
+It also noted that a bad placement of the other flows lowers the ratio's denominator too, so the ratio does not judge those flows.

@@ -34,11 +34,11 @@ type transferPath struct {
 	links   []underlay.LinkID // of both directions
 }
 
-// computeElasticGoodputRatio returns what the transfers received over what a reference allocation gives them, or 0 without any.
+// computeElasticGoodputRatio returns what the transfers received over what a reference allocation gives them, or nil if that is nothing.
 // deliveredShares has the delivered share of the offered bytes of each of a.flows.
-func (a *analysis) computeElasticGoodputRatio(deliveredShares []float64) float64 {
+func (a *analysis) computeElasticGoodputRatio(deliveredShares []float64) *float64 {
 	if !slices.ContainsFunc(a.flowsByClass.All, (*evaluatedFlow).isTransfer) {
-		return 0
+		return nil
 	}
 	instants := make([]time.Duration, elasticSampleCount)
 	for index := range instants {
@@ -54,9 +54,9 @@ func (a *analysis) computeElasticGoodputRatio(deliveredShares []float64) float64
 		}
 	}
 	if fairRate == 0 {
-		return 0
+		return nil
 	}
-	return roundToThousandths(receivedRate / fairRate)
+	return new(roundToThousandths(receivedRate / fairRate))
 }
 
 func (f *evaluatedFlow) isTransfer() bool { return f.Elastic && !f.pattern.IsTransaction }

@@ -17,14 +17,15 @@ func TestElasticGoodputRatioComparesWithTheBestUseOfTheLinks(t *testing.T) {
 		policyName    string
 		inelasticRate units.Rate // on mpls
 		mplsBackoff   float64
-		expectedRatio float64
+		expectedRatio *float64
 	}{
-		"no transfer":                     {nil, "payment", units.Mbit, 0, 0},
-		"one on each line":                {[]mesh.Path{fixture.MPLSPath, fixture.ISPPath}, "payment", 0, 0, 1},
-		"both on one line":                {[]mesh.Path{fixture.MPLSPath, fixture.MPLSPath}, "payment", 0, 0.5, 0.5},
-		"only one line is permitted":      {[]mesh.Path{fixture.MPLSPath, fixture.MPLSPath}, "backup", 0, 0.5, 1},
-		"other flows leave 40%":           {[]mesh.Path{fixture.MPLSPath}, "backup", 60 * units.Mbit, 0.6, 1},
-		"the metered line is not counted": {[]mesh.Path{fixture.MPLSPath, fixture.MPLSPath, fixture.ISPPath}, "payment", 0, 0.5, 1},
+		"no transfer":                     {nil, "payment", units.Mbit, 0, nil},
+		"one on each line":                {[]mesh.Path{fixture.MPLSPath, fixture.ISPPath}, "payment", 0, 0, new(1.0)},
+		"starved":                         {[]mesh.Path{fixture.MPLSPath}, "payment", 0, 1, new(0.0)},
+		"both on one line":                {[]mesh.Path{fixture.MPLSPath, fixture.MPLSPath}, "payment", 0, 0.5, new(0.5)},
+		"only one line is permitted":      {[]mesh.Path{fixture.MPLSPath, fixture.MPLSPath}, "backup", 0, 0.5, new(1.0)},
+		"other flows leave 40%":           {[]mesh.Path{fixture.MPLSPath}, "backup", 60 * units.Mbit, 0.6, new(1.0)},
+		"the metered line is not counted": {[]mesh.Path{fixture.MPLSPath, fixture.MPLSPath, fixture.ISPPath}, "payment", 0, 0.5, new(1.0)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := fixture.NewBuilder(t)

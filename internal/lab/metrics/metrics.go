@@ -21,8 +21,8 @@ type Metrics struct {
 	AllRoutingMs  float64 `json:"all_routing_ms"`
 	FlowMetrics
 	GoodputPercent Goodput `json:"goodput_percent"`
-	// ElasticGoodputRatio is what transfers received over what the links could fairly have given them. It is 0 without any.
-	ElasticGoodputRatio float64                `json:"elastic_goodput_ratio"`
+	// ElasticGoodputRatio is what transfers received over what the links could fairly have given them. It is nil without any.
+	ElasticGoodputRatio *float64               `json:"elastic_goodput_ratio"`
 	Redundancy          Redundancy             `json:"redundancy"`
 	MeteredDataGB       float64                `json:"metered_data_gb"`
 	Policies            map[string]FlowMetrics `json:"policies"`

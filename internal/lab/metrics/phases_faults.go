@@ -59,7 +59,7 @@ func (a *analysis) computeFaultPhases(eventIndex int) []Phase {
 	return phases
 }
 
-// addEvacuation adds the first move of flow from a path that fault acts on to one that it does not, if it had such a path.
+// addEvacuation adds when flow first got a path that fault does not act on, if it had none. A flow whose copies avoid the fault suffers nothing.
 func (a *analysis) addEvacuation(result *evacuation, flow *evaluatedFlow, fault *groundtruth.Activation) {
 	period := fault.Intersect(flow.counted)
 	if period.IsEmpty() || fault.StopsGateway(flow.Source) || fault.StopsGateway(flow.Destination.Site) {
@@ -75,11 +75,12 @@ func (a *analysis) addEvacuation(result *evacuation, flow *evaluatedFlow, fault 
 		if !interval.Overlaps(period) || state.Phase != history.PhaseRouted {
 			continue
 		}
-		isAffected := a.ActsOnPath(fault, flow.Source, state.Owner.Path, max(interval.Start, fault.Start))
+		path := a.findUnaffectedPath(fault, flow.Source, state.Owner, max(interval.Start, fault.Start))
+		isAffected := path.Site == 0
 		if wasAffected && !isAffected {
-			move := a.describeMove(flow, fault, previous.Owner, state.Owner.Path, interval.Start)
+			move := a.describeMove(flow, fault, previous.Owner, path, interval.Start)
 			moves.completions = append(moves.completions, move)
-			if binding, exists := a.findBinding(flow, state.Owner.Path, move); exists {
+			if binding, exists := a.findBinding(flow, path, move); exists {
 				result.bindings = append(result.bindings, binding)
 			}
 			return
@@ -89,6 +90,16 @@ func (a *analysis) addEvacuation(result *evacuation, flow *evaluatedFlow, fault 
 	if wasAffected {
 		moves.unmovedCount++
 	}
+}
+
+// findUnaffectedPath returns the first path of binding that carries packets and that fault does not act on, or the zero Path.
+func (a *analysis) findUnaffectedPath(fault *groundtruth.Activation, source mesh.SiteID, binding history.Binding, instant time.Duration) mesh.Path {
+	for _, path := range [...]mesh.Path{binding.Path, history.GetCopyPath(binding.Second)} {
+		if path.Site != 0 && !a.ActsOnPath(fault, source, path, instant) {
+			return path
+		}
+	}
+	return mesh.Path{}
 }
 
 // describeMove has the limit of one one-way delay, in which a silence shows, plus the failover delay of a change of site.
@@ -127,7 +138,10 @@ func (f *evaluatedFlow) hasMovedIn(interval history.Interval) bool {
 func (a *analysis) findBinding(flow *evaluatedFlow, path mesh.Path, move completion) (binding completion, exists bool) {
 	for attempt := range flow.Attempts() {
 		for _, event := range attempt.Events {
-			if event.Site != path.Site || event.Time < move.Start || !event.HasPath() || event.GetBinding().Path != path {
+			if event.Site != path.Site || event.Time < move.Start || !event.HasPath() {
+				continue
+			}
+			if bound := event.GetBinding(); bound.Path != path && history.GetCopyPath(bound.Second) != path {
 				continue
 			}
 			binding = move

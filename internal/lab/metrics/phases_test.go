@@ -50,6 +50,18 @@ func TestFaultPhasesEndWithTheFirstAndTheLastMove(t *testing.T) {
 	}
 }
 
+func TestFlowWhoseCopiesAvoidTheFaultIsInNoPhase(t *testing.T) {
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 5s, action: fail"))
+	pair := history.FlowEvent{Kind: history.FlowPlaced, Path: fixture.MPLSPath, Second: mesh.SecondPath{Path: fixture.ISPPath}}
+	b.OpenFlow(0, 50).AddEvent(fixture.EastBranch, 0, pair).Move(13, fixture.ISPPath, mesh.ReasonPathFailed)
+	pair.Kind = history.FlowSecondPathChanged
+	openBoundFlow(b, westSite, "payment", fixture.MPLSPath).AddEvent(fixture.EastBranch, 10.3, pair)
+	metrics, _ := computeMetrics(t, b)
+	if phase := findPhase(t, metrics, "critical flows moved"); phase.LastMs != 300 || phase.UnmovedFlowCount != 0 {
+		t.Errorf("phase %+v, expected it to end when the second flow starts its copies after 300 ms", phase)
+	}
+}
+
 func TestChangeOfSiteHasTheFailoverDelayInItsLimit(t *testing.T) {
 	b := fixture.NewBuilder(t, "{at: 10s, for: 9s, action: kill, sites: {name: dc-west}}")
 	openBoundFlow(b, paymentService, "payment", fixture.MPLSPath).Move(13.5, mesh.Path{Site: fixture.DCSouth}, mesh.ReasonPathFailed)

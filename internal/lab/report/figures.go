@@ -149,8 +149,8 @@ func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 func (r *Report) buildCountTable() table {
 	result := table{Title: "Data, moves, edits and startup", Columns: []string{"figure", "value"}}
 	result.addRow("goodput", fmt.Sprintf("%.3f%%", r.GoodputPercent.All))
-	if r.ElasticGoodputRatio > 0 {
-		result.addRow("transfers' goodput over their fair share", formatRatio(r.ElasticGoodputRatio))
+	if r.ElasticGoodputRatio != nil {
+		result.addRow("transfers' goodput over their fair share", fmt.Sprintf("%.3f", *r.ElasticGoodputRatio))
 	}
 	result.addRow("critical UDP packets lost", formatPercent(r.CriticalLossPercent))
 	result.addRow("data on metered uplinks (GB)", FormatNumber(r.MeteredDataGB))

@@ -33,7 +33,7 @@ const (
 )
 
 func (r *Report) buildPhaseTable() table {
-	result := table{Title: "Where the time goes (ms)", Columns: []string{"phase", "count", "limit", "half", "90%", "99%", "last"}}
+	result := table{Title: "Where the time goes (ms)", Columns: []string{"phase", "count", "limit of last", "half", "90%", "99%", "last"}}
 	hasSplits := slices.ContainsFunc(r.Phases, func(phase metrics.Phase) bool { return phase.Split != nil })
 	if hasSplits {
 		result.Columns = append(result.Columns, "user/kernel/disk/run queue/asleep (stolen) %")

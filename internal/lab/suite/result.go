@@ -71,7 +71,7 @@ type Run struct {
 	MeteredDataGB  float64                                 `json:"metered_data_gb"`
 	GoodputPercent float64                                 `json:"goodput_percent"`
 
-	ElasticGoodputRatio float64 `json:"elastic_goodput_ratio,omitempty"`
+	ElasticGoodputRatio *float64 `json:"elastic_goodput_ratio,omitempty"`
 
 	WorstRecoveryMs metrics.Recovery     `json:"worst_recovery_ms,omitzero"` // see metrics.Metrics.FindWorstRecovery
 	Redundancy      metrics.Redundancy   `json:"redundancy,omitzero"`

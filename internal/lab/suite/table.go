@@ -124,11 +124,11 @@ func formatMean(getFigure runFigure) func([]*Run) string {
 }
 
 func formatElasticGoodputRatio(runs []*Run) string {
-	runs = slices.DeleteFunc(slices.Clone(runs), func(run *Run) bool { return run.ElasticGoodputRatio == 0 })
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *Run) bool { return run.ElasticGoodputRatio == nil })
 	if len(runs) == 0 {
 		return "-"
 	}
-	return formatMean(func(run *Run) float64 { return run.ElasticGoodputRatio })(runs)
+	return formatMean(func(run *Run) float64 { return *run.ElasticGoodputRatio })(runs)
 }
 
 func countViolations(run *Run) float64 {
