@@ -91,7 +91,8 @@ The violations of the real runs were not traced one by one: their histories were
 | 20,000 | `ea1317e` | 574 / 1,014 | 14.8% / 5.3% | 2,193 |
 | 20,000 | After the first four steps | 401 / 705 | 12.3% / 4.2% | **546** |
 
-So the collapse needs more load here than it did in the workload that showed it. At 20,000 the hubs' backlogs now drain (874 ms became 11 at the end), but promises still break while they last.
+The rise of the critical time came with the failure deadline, and has been [undone there](one-failure-deadline.md) since.
+The collapse needs more load here than it did in the workload that showed it. At 20,000 the hubs' backlogs now drain (874 ms became 11 at the end), but promises still break while they last.
 Those violations were not traced, and no run had 10,000 gateways. Over half of the avoidable time is loss.
 
 A hub with over 100 peers also tested a whole uplink on a healthy day, after two misses of one path. In `TestBusyHubWithOneCoreDrainsItsBacklog`, that happened one to four times in a run, with a backlog of
@@ -124,8 +125,20 @@ A home relay could ask the other relays once on behalf of all sites, and name th
 
 A flow to a site without measurements waited 2.5 s for a preferred tunnel that might only be slow ([bug 321](bug-321-slow-default-path.md)), although the gateway's other tunnels across that trunk had long been down.
 It now waits for one test, like a flow over a silent uplink: 2.55 s became under 1 s in `TestFirstFlowDoesNotWaitForATrunkThatHasLongBeenDown`.
-The rest cannot go, because the trunk may just have been repaired ([bug 504](bug-504-wait-for-dead-uplink.md)). The evidence rests on the inventory's regions and carriers. If those are wrong, a preferred tunnel with a round trip over 0.8 s is passed over.
+The rest cannot go, because the trunk may just have been repaired ([bug 504](bug-504-wait-for-dead-uplink.md)). The evidence rests on the inventory's regions and carriers. One tunnel is enough evidence if no other across that trunk delivers. If either misleads, a preferred tunnel with a round trip over 0.8 s is passed over.
 
 ## A side effect
 
 One lost probe on an idle path started a test at both ends. With one, an idle path with 5% of loss reads 4.2% on average, where it read 3.8% ([bug 97](bug-97-displayed-loss.md)).
+
+## Review
+
+An independent, model-made review read the first three commits and `steering/measure.go`, but not the search's rounds or the ranking of relayed paths, and ran nothing. It found no breach of P3 to P5, and these risks. None has been reproduced or fixed.
+
+| Risk | Proposed fix |
+|---|---|
+| A miss on a lossy path defers the search until its test is overdue, and a test that waits for its budget never is | Apply the deadline's reserve to that case in `isEarlyFailover` too. It will cost some traffic on slow, lossy paths |
+| `awaitsFirstReply` paces the test of a lossy path in use even near its deadline, as after a change of the failed direction | Exempt a path whose deadline is within two timeouts |
+| `hasBetterRelay` accepts a round trip from before the outage, so relays with the same fault are tested one after another, unless the search tests them | Skip the rule once the failover is late |
+
+No existing test was changed or replaced.
