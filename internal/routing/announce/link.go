@@ -20,6 +20,8 @@ const (
 	unmeasuredRoundTrip = 300 * time.Millisecond
 	// maxRetryInterval applies to a neighbor that is gone. Its hello ends the wait.
 	maxRetryInterval = 30 * time.Second
+	// minOutageDuration exceeds the exchange of hellos, so that those which start a link do not abandon its first transfer.
+	minOutageDuration = time.Second
 	// timerResolution lets the deadlines of a relay's links share wake-ups.
 	timerResolution = mesh.Time(10 * time.Millisecond)
 )
@@ -57,6 +59,7 @@ type link struct {
 	requests                []request
 	update                  retryTimer
 	bulk                    *mesh.BulkTransfer // the update in flight, if it is longer than a packet
+	bulkTime                mesh.Time          // when bulk started
 	pacer                   pacer
 }
 
@@ -136,6 +139,12 @@ func (s *Speaker) handleHello(now mesh.Time, l *link, hello *message) {
 		if hello.digest == s.database.digest {
 			l.ackedCursor = s.database.cursor
 		}
+	}
+	// Any hello but the renewal of a temporary hold follows an outage. A transfer that spanned
+	// it has out-of-date content, and may have measured the outage as its round trip.
+	if l.localHold != holdTemporary && l.remoteHold != holdTemporary && now.Sub(l.bulkTime) >= minOutageDuration {
+		l.bulk.Finish(mesh.TransferAbandoned)
+		l.bulk = nil
 	}
 	if l.bulk == nil {
 		l.update = retryTimer{} // The neighbor is reachable, so a backoff ends.
@@ -277,6 +286,7 @@ func (s *Speaker) advanceUpdate(now mesh.Time, l *link) mesh.Time {
 		s.transmit(now, l.site, &l.update, data)
 	} else {
 		l.bulk, l.update = &mesh.BulkTransfer{Message: data}, retryTimer{now.Add(unmeasuredRoundTrip), l.update.attempt + 1}
+		l.bulkTime = now
 		s.counters.SentBytes += uint64(len(data))
 		s.options.Network.SendBulk(now, l.site, l.bulk)
 	}
