@@ -32,6 +32,9 @@ With the five replicas dead, many branches have lost both home relays. Each chan
 | All fallback links | 16.6 | 255 |
 | Only the relay's, once it answers | 8.3 | 72 |
 
+A long update that was in flight while its relay was paused stayed pending for 6 s after the pause, although the neighbor's hello had arrived. The likely cause is
+that the transport took the pause for a round trip. The random test found it. A hello after an outage now replaces such a transfer.
+
 ## Measurements
 
 `docs/design/routes.md` has those at 3,000 gateways. With 300 gateways and 100,000 routes they were the same but for 9.3 and 69 kbit/s, and 160 ms without relays.
@@ -53,3 +56,14 @@ With real gateways and 100,000 routes, `pathmesh routes ADDRESS` takes 16 ms, th
 - The stored routes lag: the copy in the runtime directory by about 0.3 s, and that on disk by 5 s, or by two minutes under constant change of 100,000 routes.
   After a restart or a reboot, a gateway uses that older state until a neighbor answers, and may close a flow that it considers misrouted meanwhile.
 - There is no limit on the routes of all sites together, other than 100,000 for each permitted site.
+
+## Independent, model-made review
+
+A reviewer read `announce`, `rib` and the import, but not the hooks in steering, the flow table and the forwarder. It found no fault in the protocol, and these:
+
+- Fixed: a learned prefix within a hub's summary took that hub's `cleartext_routes`, and routes in other segments were accepted.
+- Open: [bug 760](bug-760-summary-hides-learned-prefix.md).
+- Open and unmeasured: the core's longest step. A gateway that joins a mesh in which 3,000 sites announce verifies all their signatures in one, about 0.2 s by estimate.
+  A cap on the signed records of an update would bound it. Damping also scans all its penalties at each announcement.
+- Open: four quick losses of a LAN's carrier damp all of a site's routes for 30 to 60 s, even those that no other site has.
+- Open: with `import_table: 254`, each read also lists the guard's own routes.

@@ -41,7 +41,7 @@ type LocalCounts struct {
 func (s *Speaker) SetLocalRoutes(now mesh.Time, routes rib.Set) {
 	o, local := &s.origin, s.config.Site(s.options.Site)
 	for route, isAdded := range o.routes.Compare(routes) {
-		if !isAdded && local != nil && local.PermitsRoute(route.Prefix) {
+		if !isAdded && local != nil && rib.IsPermitted(local, route) {
 			o.damper.recordWithdrawal(now, route)
 		}
 	}
@@ -70,7 +70,7 @@ func (s *Speaker) advanceOrigin(now mesh.Time) {
 	o.counts = LocalCounts{}
 	routes := o.routes.Filter(func(route rib.Route) bool {
 		counter := &o.counts.Announced
-		if !local.PermitsRoute(route.Prefix) {
+		if !rib.IsPermitted(local, route) {
 			counter = &o.counts.NotPermitted
 		} else if o.damper.isSuppressed(now, route) {
 			counter = &o.counts.Damped

@@ -111,6 +111,11 @@ func findStaticRoute(version *config.Config, route Route) (mesh.Destination, boo
 	return version.StaticRoutes().Get(route.Prefix)
 }
 
+// IsPermitted reports whether site may announce route. The inventory has no other segment than the default one, so it permits none.
+func IsPermitted(site *config.Site, route Route) bool {
+	return route.Segment == mesh.DefaultSegment && site.PermitsRoute(route.Prefix)
+}
+
 // SetAnnouncement replaces the routes that site, which the active version must have, announces. It takes effect at the next Commit.
 // The routes outside the site's permitted prefixes are kept aside, because a later version may permit them.
 func (r *RIB) SetAnnouncement(site mesh.SiteID, routes Set) {
@@ -118,7 +123,7 @@ func (r *RIB) SetAnnouncement(site mesh.SiteID, routes Set) {
 	counts := previous.counts
 	for route, isAdded := range previous.routes.Compare(routes) {
 		counter := &counts.Refused
-		if entry.PermitsRoute(route.Prefix) {
+		if IsPermitted(entry, route) {
 			counter = &counts.Accepted
 			r.pending[route.Segment] = append(r.pending[route.Segment], siteChange{route.Prefix, site, isAdded})
 		}

@@ -37,8 +37,8 @@ func (m *routeModel) listSites(segment mesh.SegmentID, address netip.Addr) (site
 		}
 		for site := range m.config.Sites() {
 			isPermitted := slices.ContainsFunc(site.PermittedPrefixes, func(p netip.Prefix) bool { return p.Contains(address) && p.Bits() <= length })
-			if segment == mesh.DefaultSegment && slices.Contains(site.Prefixes, prefix) ||
-				isPermitted && slices.Contains(m.announcements[site.ID], rib.Route{Prefix: prefix, Segment: segment}) {
+			isAnnounced := isPermitted && slices.Contains(m.announcements[site.ID], rib.Route{Prefix: prefix, Segment: segment})
+			if segment == mesh.DefaultSegment && (slices.Contains(site.Prefixes, prefix) || isAnnounced) {
 				sites = append(sites, site.ID)
 			}
 		}
