@@ -89,3 +89,8 @@ was overloaded for 0.6 s, against 0, and the avoidable time was 130 flow-seconds
 - **Where demand exceeds the capacity,** rate control holds a trunk at about 100%, which often counts as overloaded.
 - **Critical flows need no grant**, and can overload the small trunk by themselves. Without redundancy, a few calls whose only alternative it is then wait up to 2 s, in some seeds of a brownout.
 - **With few paths the fit is noisy,** which probably explains the run with real packets.
+
+## Review
+
+An independent, model-made review read the sender, the issuer and the ages, but not the windows, the queue meter or rate control. It found that a lasting refusal held flows on a forbidden or
+drained path until they were suspended; they now wait 3 s at most. It also found that the changed fixture of the rate control tests had left one assertion without effect, which now checks the largest sender.

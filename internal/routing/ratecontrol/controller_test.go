@@ -317,8 +317,8 @@ func TestStateOfPathsWithoutFlowsIsDeleted(t *testing.T) {
 		s.demand = priorityRates{}
 	}
 	n.runFor(4 * baselineBucketDuration)
-	for _, c := range []*Controller{n.receiver, n.senders[0].Controller} {
-		if len(c.paths)+len(c.pathsByKey)+len(c.groups) != 0 || n.senders[0].limits != (mesh.RateLimits{}) {
+	for _, c := range []*Controller{n.receiver, n.senders[2].Controller} {
+		if len(c.paths)+len(c.pathsByKey)+len(c.groups) != 0 || n.senders[2].limits != (mesh.RateLimits{}) {
 			t.Errorf("site %d has %d paths and %d groups, expected none and no limits", c.options.Site, len(c.paths), len(c.groups))
 		}
 	}

@@ -3,18 +3,23 @@ package selector
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/grant"
 )
 
+// maxOrderedWait is how long flows that an edit or a drain orders off their path wait for a grant. A refusal can last without limit.
+const maxOrderedWait = 3 * time.Second
+
 // paceExit sets the share of the flows of group that leave for the targets of plan now. Their exit began at startTime.
 // isLocalFault is true if the local uplink is to blame, so that no other gateway has the same reason to move.
 func (p *Planner) paceExit(now mesh.Time, group *Group, plan *Plan, startTime mesh.Time, isLocalFault bool) {
+	isOrdered := plan.Reason == mesh.ReasonPolicyChange || plan.Reason == mesh.ReasonDrain
 	switch {
 	case p.strategy != StrategyDefault || isLocalFault && group.IsLocalLoadLight:
 		plan.Share = 1
-	case plan.isSubjectToGrant(group):
+	case plan.isSubjectToGrant(group) && (!isOrdered || now.Sub(startTime) < maxOrderedWait):
 		p.followGrant(now, group, plan)
 	default:
 		plan.Share = computeExitShare(now, group, startTime)

@@ -92,3 +92,19 @@ func TestOnlyCriticalFlowsStartCopiesIntoAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedGrantHoldsNoFlowOnAForbiddenOrDrainedPath(t *testing.T) {
+	refused := newPath(isp, 40, withGrant(grant.Grant{State: grant.StateWaiting}))
+	broadbandBulk := newPolicy(policy.Spec{Priority: new(policy.LowestPriority), Transports: []policy.Transport{policy.TransportBroadband}})
+	for reason, current := range map[mesh.Reason]selector.PathState{
+		mesh.ReasonPolicyChange: newPath(mpls, 30), mesh.ReasonDrain: newPath(isp2, 30, withDrain),
+	} {
+		for age, expectsMove := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true, time.Minute: true} {
+			group := newGroup(broadbandBulk, age, paths{current, refused})
+			group.ExitTime = group.BreachTime
+			if plan := newPlanner().Review(now, group); plan.Reason != reason || (plan.Share > 0) != expectsMove {
+				t.Errorf("after %v: share %v for reason %v, expected reason %v and a move: %t", age, plan.Share, plan.Reason, reason, expectsMove)
+			}
+		}
+	}
+}
