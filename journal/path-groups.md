@@ -98,8 +98,19 @@ What the tests found in the first version:
 | A held packet counted twice, so answered DNS did not end | It counts when it passes |
 | A search of 16 hash chains for a victim failed at random under a steady flood | It goes on until it has 8 candidates |
 
+An independent, model-made review read `conntrack`, most of `pathgroup` and the forwarder's fix of bug 395. It did not read the outbox, members, queries, the model or the codecs.
+
+| Finding | Fix |
+|---|---|
+| Under a one-way denial, ACKs from forged addresses filled the table with denied connections that nothing could evict (reproduced) | Denied TCP that has passed no packet is evictable |
+| The guard took the unchecked default path as soon as no path was live, and left P4's 10 s to the selector | It reads `Evidence.SiteSilence` |
+| A decision without measurements never expired | Its own time counts |
+| A fragment could take the tuple of a much older datagram with its ID | First fragments expire after 1 s |
+
 ## Limits
 
+- A denied UDP flow is never evicted. While both ends are in their minute of doubt, a flood of them from forged addresses can fill its site's share.
+- A late `RecordReturn` revives a closed group, without flows, until it is idle for a minute.
 - A cookie has no expiry. A site that once answered a tuple can present it again, though never for a SYN or an echo request.
 - A local address that several sites serve is believed without a cookie if its host sent first, because those sites share no key. Clusters should end that.
 - A mirror that has seen only packets has no policy or service. If its owner reboots before the record arrives, the group is adopted under `default`, with its site as destination.
@@ -124,7 +135,7 @@ and `gateway/shard` route `ProtocolPathGroup`, `HandlePeerRestart` and `HandlePe
 - Replace `flow.Group` with `pathgroup.Group`. `AddGroup` and `RemoveGroup` follow from the events. Skip groups whose `FlowCount` and `Rate` are 0, or they keep paths in use for a minute.
 - `OfferMove`, `Move`, `WithdrawOffer`, `moveEachFlow`, `moveBudget`, `Plan.IsTentative` and `Group.Offer` become one `MoveGroup`. `Plan.Share` is drawn for each group, and `HasMovableFlow` is `!IsDwelling`.
   `MovesFastestFlow` is `SplitMember`; the forwarder's flows split by themselves above 2 Mbit/s. Set `Placement.RateCap` to about a tenth of the path's capacity.
-- `Evidence` gains `AnswerTime`, and `RoundTripTime` no longer drops to 0 while a packet is missing. **Test the target while the verdict is awaited**, and plan again at its answer, or each failover gains a round trip.
+- `Evidence` gains `AnswerTime` and `SiteSilence`, and `RoundTripTime` no longer drops to 0 while a packet is missing. **Test the target while the verdict is awaited**, and plan again at its answer, or each failover gains a round trip.
 - Call `SuspendJoins` on a suspicion or a breach of a path, and `SuspendAllJoins` on a drain, a withdrawal, a change of routes and the end of a pause. Shedding and grants need the same.
 - After a reboot, search paths to the sites that return mirrors. `restart_search.go` and `restart_owner.go` have the cases; the mapped file replaces the summary after a crash only.
 

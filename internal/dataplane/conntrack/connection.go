@@ -161,9 +161,13 @@ func (c *connection) getTimeout(isCrowded bool) uint32 {
 	return neverSecond
 }
 
-// isEvictable reports whether c may make room for another connection. One that an edit has cut off must stay, or its responder could reopen it.
+// isEvictable reports whether c may make room for another connection. A denied flow must stay, or its responder could
+// reopen it. TCP that has never passed a packet need not: its next segment has an unknown initiator again.
 func (c *connection) isEvictable() bool {
-	return !c.hasFlags(flagDenied) && (!c.hasFlags(flagsAnswered) || c.getTimeout(false) < idleTimeout)
+	if c.hasFlags(flagDenied) {
+		return c.isTCP() && c.flags&flagsAnswered == 0
+	}
+	return !c.hasFlags(flagsAnswered) || c.getTimeout(false) < idleTimeout
 }
 
 func (c *connection) updateProtocolState(from sender, header *ippacket.Header) {

@@ -29,6 +29,12 @@ type datagramKey struct {
 	protocol            policy.Protocol // 0 for IPv6, whose later fragments need not name it
 }
 
+// firstFragment expires, because a host soon uses an ID again for another socket.
+type firstFragment struct {
+	tuple      policy.FiveTuple
+	expiryTime mesh.Time
+}
+
 type heldDatagram struct {
 	key        datagramKey
 	fragments  [][]byte
@@ -40,7 +46,7 @@ type heldDatagram struct {
 // ports, so a later one that precedes it waits. The zero value is empty. It is not safe for concurrent use, and must see all fragments of a datagram.
 type FragmentTracker struct {
 	// The tuples of recent first fragments. When the first map is full, it replaces the second.
-	tuples, olderTuples map[datagramKey]policy.FiveTuple
+	tuples, olderTuples map[datagramKey]firstFragment
 
 	heldByKey  map[datagramKey]*heldDatagram
 	heldQueue  []*heldDatagram // in order of expiryTime; a released one has no fragments
@@ -67,12 +73,12 @@ func (f *FragmentTracker) ResolveFragment(now mesh.Time, segment mesh.SegmentID,
 	}
 	if !header.IsLaterFragment {
 		if f.tuples == nil || len(f.tuples) == fragmentCacheSize {
-			f.tuples, f.olderTuples = make(map[datagramKey]policy.FiveTuple), f.tuples
+			f.tuples, f.olderTuples = make(map[datagramKey]firstFragment), f.tuples
 		}
-		f.tuples[key] = header.Tuple
+		f.tuples[key] = firstFragment{header.Tuple, now.Add(fragmentTimeout)}
 		result.IsResolved, result.Released = true, f.releaseDatagram(f.heldByKey[key])
-	} else if tuple := cmp.Or(f.tuples[key], f.olderTuples[key]); tuple != (policy.FiveTuple{}) {
-		header.Tuple, result.IsResolved = tuple, true
+	} else if first := cmp.Or(f.tuples[key], f.olderTuples[key]); now < first.expiryTime {
+		header.Tuple, result.IsResolved = first.tuple, true
 	} else if !f.holdFragment(now, key, packet) {
 		result.DropCount++
 	}

@@ -49,6 +49,14 @@ func TestFragmentsGetTheTupleOfTheirDatagramInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestEarlyFragmentDoesNotTakeTheTupleOfAnOldDatagram(t *testing.T) {
+	var tracker FragmentTracker
+	resolveFragments(&tracker, 1, newFragment(newNumberedTuple(2, 1), 7, 0))
+	if tuples, _ := resolveFragments(&tracker, mesh.Time(1).Add(fragmentTimeout), newFragment(newNumberedTuple(2, 2), 7, 1024)); len(tuples) != 0 {
+		t.Errorf("the fragment passed with %v, expected it to wait for its own first one", tuples)
+	}
+}
+
 func TestFragmentsWithoutAFirstOneCostOnlyTheirHost(t *testing.T) {
 	const floodCount = 5000
 	var tracker FragmentTracker

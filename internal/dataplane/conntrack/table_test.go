@@ -132,22 +132,28 @@ func TestTimeoutsDoNotCountAnOutage(t *testing.T) {
 }
 
 func TestFloodCostsOnlyItsSender(t *testing.T) {
-	for name, getHostNumber := range map[string]func(int) byte{
-		"one host":         func(int) byte { return 100 },
-		"forged addresses": func(number int) byte { return byte(10 + number%240) },
+	for name, flood := range map[string]struct {
+		hostCount     int
+		flags         ippacket.TCPFlags
+		reachesServer bool
+	}{
+		"one host":                        {1, ippacket.FlagSYN, true},
+		"forged addresses":                {240, ippacket.FlagSYN, true},
+		"forged addresses in denied ACKs": {240, flagACK, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newTestMesh(t, 1)
+			m.applyEdit(denyServer)
 			m.client.openFlow(m.server, udpTuple)
 			for round := range 20 {
 				for number := round * testCapacity / 4; number < (round+1)*testCapacity/4; number++ {
-					m.client.sendPacket(newPacket(newNumberedTuple(getHostNumber(number), number), ippacket.FlagSYN))
+					m.client.sendPacket(newPacket(newNumberedTuple(byte(10+number%flood.hostCount), number), flood.flags))
 				}
 				m.Run(300 * time.Millisecond)
 				m.client.openFlow(m.server, newNumberedTuple(2, round))
 			}
 			for _, g := range []*testGateway{m.client, m.server} {
-				if count := g.connections.CountConnections(); count < testCapacity/2 || count > testCapacity {
+				if count := g.connections.CountConnections(); count < testCapacity/2 && (g == m.client || flood.reachesServer) || count > testCapacity {
 					t.Errorf("site %d has %d connections, expected a flood that stays within the capacity of %d", g.Site, count, testCapacity)
 				}
 			}

@@ -23,6 +23,8 @@ type Evidence struct {
 	RoundTripTime, AnswerTime mesh.Time
 	IsMissing                 bool // a packet of the path is overdue
 	HasFailed                 bool // in P5's sense, by a verdict that is still valid
+	// SiteSilence is for how long probes have been sent to the path's site without an answer on any path. Pauses do not count.
+	SiteSilence time.Duration
 }
 
 // Decision is the selector's result for an existing group.
@@ -95,13 +97,13 @@ func (t *Table) checkMove(now mesh.Time, group *Group, decision *Decision, next 
 		present.IsMissing, present.HasFailed = present.IsMissing || evidence.IsMissing, present.HasFailed || evidence.HasFailed
 	}
 	isFailover, isChange := decision.Reason == mesh.ReasonPathFailed, current.IsChangedBy(*next)
-	isUncheckedDefault := decision.Reason == mesh.ReasonDefaultPath && t.isSiteSilent(now, next.Primary.Site)
+	isUncheckedDefault := decision.Reason == mesh.ReasonDefaultPath && prober.GetEvidence(now, next.Primary).SiteSilence >= mesh.MaxMeasurementAge
 	isStandbyNew := next.Standby.Site != 0 && next.Standby != current.Standby
 	isForbidden := func(path mesh.Path) bool { return !t.permitsPath(group, path) }
 	switch {
 	case decision.Version != t.options.Config.Version || slices.ContainsFunc(addedPaths, isForbidden) || isStandbyNew && isForbidden(next.Standby):
 		return ErrNotPermitted
-	case decision.MeasurementAge > 0 && now.Sub(decision.Time)+decision.MeasurementAge > mesh.MaxMeasurementAge:
+	case now.Sub(decision.Time)+decision.MeasurementAge > mesh.MaxMeasurementAge:
 		return ErrStaleSample
 	case isChange && group.IsDwelling(now) && (!isFailover && !isUncheckedDefault || !present.HasFailed):
 		return ErrWithinDwell
@@ -137,11 +139,6 @@ func (t *Table) isStandbyInUse(now mesh.Time, group *Group) bool {
 	standby := group.Paths.Standby
 	return now < group.standbyEnd && group.usage.hasUsedStandby.Load() && standby.Site != 0 && t.permitsPath(group, standby) &&
 		!t.options.Prober.GetEvidence(now, standby).IsMissing
-}
-
-func (t *Table) isSiteSilent(now mesh.Time, site mesh.SiteID) bool {
-	_, _, isLive := t.options.Prober.SelectControlPath(now, site, 0)
-	return !isLive
 }
 
 func (t *Table) permitsPath(group *Group, path mesh.Path) bool {

@@ -106,6 +106,16 @@ func TestGuardJudgesAnOldDecisionByThePresentEvidence(t *testing.T) {
 	}
 }
 
+func TestUncheckedDefaultPathNeedsTenSecondsOfUnansweredProbes(t *testing.T) {
+	f := newFixture(t)
+	group := f.openFlow()
+	f.remote.Stop(false)
+	f.Run(mesh.MaxMeasurementAge)
+	f.expectMove(group, mesh.ReasonDefaultPath, paths[1], pathgroup.ErrNoRoundTrip)
+	f.Run(time.Second)
+	f.expectMove(group, mesh.ReasonDefaultPath, paths[1], nil)
+}
+
 func TestDroppingOrPausingAPathOfAPairIsNoChange(t *testing.T) {
 	f := newFixture(t)
 	group := f.openFlow()

@@ -1,6 +1,7 @@
 package pathgrouptest
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -69,6 +70,11 @@ func (node *Node) GetEvidence(now mesh.Time, path mesh.Path) pathgroup.Evidence 
 		evidence.IsMissing = now.Sub(m.unansweredTime) > 2*node.network.Delay+overdueMargin
 		evidence.HasFailed = now.Sub(m.unansweredTime) > 2*node.network.Delay+VerdictDelay
 	}
+	var silenceTime mesh.Time
+	for uplink := range mesh.UplinkIndex(UplinkCount) {
+		silenceTime = max(silenceTime, cmp.Or(node.getMonitor(NewPath(path.Site, uplink)).unansweredTime, now))
+	}
+	evidence.SiteSilence = now.Sub(silenceTime)
 	return evidence
 }
 
