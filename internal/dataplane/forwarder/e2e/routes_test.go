@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // Both data centers, sites 1 and 2, reach these addresses through their LAN hosts.
@@ -143,4 +145,19 @@ func TestWithdrawalMovesOnlyItsPrefix(t *testing.T) {
 	m.waitForSite(movedIPv4, "site-1")
 	m.expectSite("site-2", moved)
 	m.expectSite("site-1", established...)
+}
+
+func TestSiteWithSummaryReachesLearnedPrefix(t *testing.T) {
+	t.Parallel()
+	m := newRouteMesh(t, func(site *config.SiteSpec) { site.PermittedPrefixes = parsePrefixList("10.64.0.0/16") })
+	m.sites[1].settings["routes"] = "{import_table: 100}"
+	m.startDaemons()
+	m.waitForPing(m.client.host, stableIPv4)
+	m.submitEdit(m.server, "site set site-6 prefixes=10.0.6.0/24,10.64.0.0/12 --allow all")
+	m.waitForOutput(m.client, "routes "+stableIPv4, "10.64.2.0/24 site-1 learned 200 - 10.64.0.0/12 site-6 static")
+	var violation error
+	if !m.client.host.tryScript("ping -n -c 3 -i 0.5 -W 1 %s", stableIPv4) {
+		violation = errors.New("the site's own shorter prefix hides the learned one")
+	}
+	knownbug.ExpectFailure(t, 760, violation)
 }
