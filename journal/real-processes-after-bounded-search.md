@@ -36,4 +36,6 @@ In three samples of the last run, its machine lost 15% to 27% of its CPU time to
 The guess is that a hub which discards late requests looks like a dead path to all its peers, whose verdicts and second failovers then keep it behind. That is not traced:
 the histories were not kept, and no profile was taken. Moving at `down` concentrates the first failover's work in half the time, which may be why `dwell` suffers more.
 
-The next step needs no cluster: slow the simulated hub (`--cpu-speed`) until `main-job` shows the same backlog. The simulator gives a hub about a third of the CPU time that these took.
+The simulator charges that hub 66% of a core at `ea1317e`, where this one took 154%. Slowing it does not reproduce the backlog in a small mesh: with `--scale 0.03 --hub-load 3000`, seed 102,
+the final backlog stays under 9 ms at `--cpu-speed` 0.4, 0.25, 0.18 and 0.13, and only the last has a violation, one of `failover`. The real hub fell behind on a machine with idle time,
+so one thread may be the limit. The next steps are a slowed hub at full size, and a profile of the real one by thread.

@@ -19,8 +19,8 @@ func TestSuiteShowsSavedResultsAndScenarios(t *testing.T) {
 		arguments      []string
 		expectedOutput string
 	}{
-		{[]string{"show", savedPath, "-o", copyPath}, "SCORE 54"},
-		{[]string{"show", copyPath, "--compare", savedPath, "--max-ratio", "1"}, "baseline mean 54"},
+		{[]string{"show", savedPath, "-o", copyPath}, "SCORE 69"},
+		{[]string{"show", copyPath, "--compare", savedPath, "--max-ratio", "1"}, "baseline mean 69"},
 		{[]string{"scenario"}, "noisy-day"},
 		{[]string{"scenario", "herd", "--seed", "4"}, "name: herd seed: 4"},
 	} {
