@@ -94,3 +94,17 @@ was overloaded for 0.6 s, against 0, and the avoidable time was 130 flow-seconds
 
 An independent, model-made review read the sender, the issuer and the ages, but not the windows, the queue meter or rate control. It found that a lasting refusal held flows on a forbidden or
 drained path until they were suspended; they now wait 3 s at most. It also found that the changed fixture of the rate control tests had left one assertion without effect, which now checks the largest sender.
+
+## The tail of critical flows in a brownout
+
+`TestFlowsLeaveDegradedTrunkWithoutHerding` without redundancy missed its 1,500 ms on seed 1 after other changes to routing. Its p99 is the third slowest call, and all three were between the same two branches,
+which no grant governs. The small trunk's queue peaked at 15 ms, so this was no overflow; why that pair took 1.7 s to choose was not traced.
+One defect did add load there: critical flows raised the small trunk's latency, so senders took the large one for the fastest, and asked for the small one. They now compare without the queue.
+
+| Critical p99 in ms, seeds 1 to 7 | |
+|---|---|
+| Before | 1,703, 1,216, 1,155, 1,352, 1,076, 1,123, 1,177 |
+| Latency without the queue (kept) | 1,458, 1,139, 1,164, 1,328, 1,058, 1,123, 1,192 |
+| No uplink left to critical flows at all | 1,241, 1,096, 1,034, 1,336, 1,008, 1,044, 1,227 |
+
+The differences may be chance, and the tail is not fixed. The last row suggests that leaving an uplink to critical flows no longer gains anything, and could be deleted.

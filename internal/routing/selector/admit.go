@@ -80,7 +80,7 @@ func (p *Planner) describeDemand(now mesh.Time, group *Group, plan *Plan) Demand
 		candidate := p.Evaluate(path, group.Policy)
 		if candidate.Tier < TierBad && candidate.Preference <= plan.Targets[0].Preference {
 			demand.Alternatives = demand.Alternatives.With(path.Path.Remote, true)
-			if path.Estimate.SampleCount > 0 && path.Estimate.Mean.LatencyMs < fastest.Estimate.Mean.LatencyMs {
+			if path.Estimate.SampleCount > 0 && path.getUnloadedLatencyMs() < fastest.getUnloadedLatencyMs() {
 				fastest = path
 			}
 		}
@@ -95,6 +95,11 @@ func (p *Planner) describeDemand(now mesh.Time, group *Group, plan *Plan) Demand
 		demand.Uplinks &= others
 	}
 	return demand
+}
+
+// getUnloadedLatencyMs omits the growth of the queue. The path that critical flows have begun to fill would otherwise seem the slower one.
+func (p *PathState) getUnloadedLatencyMs() float64 {
+	return p.Estimate.Mean.LatencyMs - p.Estimate.QueueDelayMs
 }
 
 // anticipateDemand asks for the grant of a failover while the test of the present path runs, so that the move need not wait for it.

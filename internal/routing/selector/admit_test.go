@@ -108,3 +108,11 @@ func TestRefusedGrantHoldsNoFlowOnAForbiddenOrDrainedPath(t *testing.T) {
 		}
 	}
 }
+
+func TestPathThatCriticalFlowsHaveBegunToFillIsStillLeftToThem(t *testing.T) {
+	held := withGrant(grant.Grant{State: grant.StateWaiting})
+	states := paths{newPath(mpls, 400), newPath(isp, 46, held, withQueue(8)), newPath(isp2, 44, held)}
+	if plan := newPlanner().Review(now, newGroup(bulk, time.Second, states)); plan.Demand.Uplinks != 0b100 {
+		t.Errorf("demand %+v, expected only the uplink of %v", plan.Demand, isp2)
+	}
+}
