@@ -1,7 +1,50 @@
 # Where the time goes
 
 The main job is to keep every flow on a working path while links and sites fail. In [its scenario](../scenarios/main-job.yaml), a region's trunk fails, a data center
-loses power and the busiest trunk fails, under one edit a second. **The largest size given was one machine with 32 cores** (virtual AMD EPYC, 128 GiB, one disk).
+loses power and the busiest trunk fails, under one edit a second.
+
+## After the bounded search, the failure deadline and grants
+
+3,000 gateways, seed 101. Times are in ms from the fault or the request, for *half of the gateways / 90% / the last*. They are the report's [`phases`](../docs/lab/report.md#phases), which also defines the limit:
+the network's delay for the last gateway, plus `failover_delay` for a change of site.
+
+The simulation is of `76ca621d`, and has no violation. The real processes are the first of [three runs on 48 machines](real-processes-after-bounded-search.md), of `4342cfe5`. **That run was not valid, and broke promises
+after the busiest trunk failed.** Its split is the share of a gateway's time up to the 90% mark *in user code / in the kernel / on disk / waiting for a core / asleep*. Its machines lost 13% to 17% of their CPU time.
+
+| Phase | Limit | `ea1317e`, simulated | Simulated | Real processes | Split | Why the last were last |
+|---|--:|---|---|---|---|---|
+| **Trunk:** other flows moved | 45 | 1481 / 1988 / 2130 | 701 / 829 / 1747 | 723 / 947 / 3500 | 1.7 / 1.1 / 0.5 / 13 / 84 | Simulated: nothing sets them apart. Real: waiting for a core, or placed after the onset |
+| Far ends followed | 114 | 1421 / 1900 / 2184 | 730 / 913 / 1777 | 798 / 1278 / 3527 | 1.8 / 1.3 / 0.4 / 14 / 83 | More flows |
+| **Dark data center:** critical flows moved | 3018 | 3198 / 3408 / 3674 | 3192 / 3354 / 3707 | 3295 / 3429 / 5458 | 1.2 / 0.9 / 0.7 / 12 / 85 | `failover_delay`. Real: a late host |
+| **Busiest trunk:** first flow moved | 49 | | 439 / 702 / 1392 | 873 / 2639 / 3980 | 1.6 / 1.1 / 0.6 / 18 / 79 | Distance. Real: a move to a relay, past the hub that had fallen behind |
+| Other flows moved | 49 | 1691 / 2039 / 2780 | 717 / 876 / 1718 | 1655 / 2706 / 4350 | 1.7 / 1.1 / 0.7 / 19 / 78 | Real: a late host, or a move to a relay |
+| Far ends followed | 124 | 1435 / 1915 / 2808 | 731 / 861 / 1740 | 798 / 1289 / 9603 | 1.9 / 1.2 / 0.6 / 16 / 80 | More flows. Real: computing, and waiting for a core |
+| **Median edit** applied | 106 | | 156 / 172 / 206 | 356 / 423 / 787 | 1.1 / 0.9 / 0.9 / 20 / 77 | Distance. Real: waiting for a core |
+| **One open,** p50 / p99 / max | 0 | 2.2 / 4 | 2.2 / 4.2 / 2685 | 3.4 / 245 / 3909 | | No recent packet on the path. Real: a late host |
+
+The column of `ea1317e` comes from the former script. The simulated column leaves out flows whose copies avoid the fault, and the other two do not.
+
+| Simulated, seeds 101, 103 and 105, no violation | `ea1317e` | `76ca621d` | Target |
+|---|--:|--:|--:|
+| First trunk: recovery of all flows, p50 | 1,390 to 1,397 | **453 to 492** | 150 |
+| Its p99 | 2,088 to 2,116 | **1,009 to 1,059** | 600 |
+| Busiest trunk, p50 | 1,402 to 1,416 | **535 to 584** | 150 |
+| Its p99 | 2,114 to 2,120 | **1,075 to 1,116** | 600 |
+| Priorities 2 and 3, p99, both trunks | | **874 to 1,142** | 300 |
+| Avoidable time of all flows, % | 0.706 to 0.730 | **0.283 to 0.292** | 0.12 |
+| Of critical flows | 0.058 to 0.062 | **0.056 to 0.059** | 0.02 |
+| Overload after the busiest trunk fails, ms | 460 to 700 | 0 | 500 |
+| A branch's control traffic, kbit/s | 183 | 180 to 181 | |
+
+**What stands in the way.** Gateways still sleep for about 80% of a failover, and 95% of the avoidable time is spent on the dead path. Half of the gateways have moved a first flow 0.44 to 0.66 s after the fault:
+that is detection by probes, and a round of [grants](grants.md). Standbys and suspicion from the data stream are meant to remove both. Of the critical flows' avoidable time, a third is the wait for a new flow's
+synchronous write, which [path groups](path-groups.md) remove. With real processes the limit is the busiest hub, which does not keep up with its own trunk's failure.
+
+Two runs of 310 real processes on ten cores, beside other jobs, were not valid: the gateways waited for the disk in one and for a core in the other.
+
+## Before: `268be96`
+
+**The largest size given was one machine with 32 cores** (virtual AMD EPYC, 128 GiB, one disk).
 So the full size, 3,000 gateways, is simulated, and real processes ran at 683 and 310. All figures are of `268be96` with seed 101, from valid runs without a violation.
 
 Times are in ms from the fault or the request. A cell is *gateways: half / 90% / last (+ long tail)*, and [the last of a second run].
@@ -40,7 +83,7 @@ bin/pathmesh-lab run main-job --seed 101 --simulate --output out
 bin/pathmesh-lab run main-job --seed 101 --scale 0.225 --output out    # or 0.1
 ```
 
-## Limits and hard cases
+### Limits and hard cases
 
 - **More processes.** Without the profiler, single runs of 310, 461, 683 and 853 were valid, and those of 937 and 1,021 were not. The cores that run gateways ran out: about 91% busy in the busiest second at 853,
   98% at 937 and 100% at 1,021, where flow events came 10.7 s late. With the profiler, 0 of 3 runs were valid at 853, and 2 of 3 at 683 and at 310. The machine's host had other tenants.
@@ -50,7 +93,7 @@ bin/pathmesh-lab run main-job --seed 101 --scale 0.225 --output out    # or 0.1
 - **`uplink-failure-with-edits`** (real, 310, 50 inventory edits): 3 of 3 runs valid, with no violation. No critical flow left its SLA; the others' p99 was 2.1 to 2.2 s.
 - **A hub restarts under a quota** of twice its steady CPU time (real, about 300): two valid runs, with no violation and no failover from 10 s after the repair. A third was invalid.
 
-## What stands in the way
+### What stood in the way
 
 Timers do, and computation does not: at 310, gateways compute for 2% of a trunk's failover and sleep for over 90%. They detect it in 0.2 s, which is 4 to 5 times the limit.
 Flows that are not critical then wait until about 2 s, because a filling queue [looks the same](../docs/design/measurement.md#a-failover). On one machine the shared disk comes next: every gateway syncs every version.
