@@ -16,7 +16,7 @@ So they take 24 minutes in a row, and need under two cores on average. The simul
 
 | Option | Result |
 |---|---|
-| Everything on all cores, the real-time packages at a higher priority | In two trials, at a load average of about 100, one test failed by chance. Rejected |
+| Everything on all cores, the real-time packages at a higher priority | In two trials, at a load average of about 100, the test of a shrinking trunk failed once, and the cause was not reproduced. Rejected |
 | The real-time packages in parallel, and the simulations afterwards | At least 10 minutes for each half, by the figures above. Not run |
 | **Three sets of cores** | 15 min 9 s from an empty build cache, at `4342cfe5` |
 

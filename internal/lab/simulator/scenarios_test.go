@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/simulator"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
@@ -136,6 +137,21 @@ func BenchmarkVeltora(b *testing.B) {
 				}
 				b.ReportMetric(s.Duration.Seconds()/wallTimes[s.EndTime()].Sub(wallTimes[s.Warmup]).Seconds(), "virtual-s/s")
 			}
+		})
+	}
+}
+
+// A change of timing can make one of these seeds pass without fixing its cause.
+func TestUntracedSeedsAreExpectedToViolateAPromise(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, seed := range []uint64{930090, 930104, 930132, 930159, 930369, 930393} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			knownbug.ExpectFailure(t, 712, simulateScenario(t, s).Err())
 		})
 	}
 }

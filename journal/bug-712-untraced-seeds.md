@@ -1,0 +1,13 @@
+# Bug 712: six random seeds break a promise (open, not traced)
+
+**Found by** `pathmesh-lab run random --simulate` with 399 seeds from 930001, at `76ca621d`. That is 1.5%, where `ea1317e` had 6 of 1,027 other seeds.
+Both builds ran 198 of these seeds: `ea1317e` failed 2 of them, and this build 4. So the rate may have risen with the [failure deadline](one-failure-deadline.md) and the [bounded search](bounded-search.md).
+
+| Seed | Promise | What the history shows |
+|---|---|---|
+| 930090, 930159, 930369 | P4 | A first flow waited 3.7 s or more, and then took a later `default_path` entry although the preferred one was alive. It resembles [bug 321](bug-321-slow-default-path.md). Look first at `466c647a`, which bounds that wait |
+| 930104 | P5 | Both ends were killed 90 ms after a move that the peer had not received. The owner restored the earlier path, and moved again 3.5 s later. It resembles bug 91's crash during a move |
+| 930132 | `failover` | A flow stayed on a path that delivered nothing for 3.7 s, around a restart of half of the sites. This seed also fails at `ea1317e` |
+| 930393 | `failover` | A flow stayed on a dead relayed path while a direct one delivered for 4.3 s |
+
+**Test.** `TestUntracedSeedsAreExpectedToViolateAPromise`.
