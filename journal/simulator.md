@@ -131,9 +131,9 @@ The hottest lines were each the first read of some object. Each pair of the next
 |---|---|--:|--:|---|---|
 | Prefetch each layer's state for a batch of paths or packets, one pointer depth at a time | 608, 3 | 119 | 101 | Identical | Kept |
 | Prefetch the data plane model's streams, and count no bytes for their packets | 310, 2 | 58.0 | 51.5 | Identical | Kept |
-| Draw packets on read, with uneven spacing and a futex at the barrier | 608, 3 | 132 | 118 | Differ | Only the futex is kept; see below |
+| Draw packets on read, with uneven spacing and a futex at the barrier | 608, 3 | 132 | 118 | Differ | Kept; see below |
 | All that is kept, with `GOGC=25` and one allocation less in steering | 608, 4 | 134, in 1.90 GB | 112, in 1.33 GB | Identical | |
-| The same, with drawing on read | 608, 4 | 134 | 106 | Differ | Held back |
+| The same, with drawing on read | 608, 4 | 134 | 106 | Differ | Kept |
 
 With drawing on read, `main-job` (seed 101, 8 threads) took 1,524 CPU-s and 7.0 GB. Neither the wall time nor the CPU time at 32 threads was measured after the change.
 
@@ -152,9 +152,9 @@ The profile is now flat: apart from prefetching, no function has more than 5%. W
 So three times needs less work and not fewer misses. The largest item is that each path with flows has its counters read every 50 or 100 ms, and each reading goes into four sample series and rate control.
 Reading a healthy path less often, and keeping one record for a path instead of one in each of five layers, would help the real gateway as much. Half the memory needs smaller buckets, and a limiter that exists only while it limits.
 
-### Held back: uneven packets, and drawing on read
+### Uneven packets, and drawing on read
 
-Commits `7528a706` and `b346df6d` are complete, and `40a12100` reverts them. `git revert 40a12100` restores both. They change every seeded run, so they should land before work on routing, and before anything that acts on a silence in the data.
+Commits `7528a706` and `b346df6d` built these. They change every seeded run, so `40a12100` held them back until the start of the work on standbys.
 
 - **Uneven spacing.** Packets form blocks of 1 to 8, by the path's flow count, and fall uniformly at random within their block. A table of 256 patterns lets the sender and the receiver agree in constant time.
   One call then has gaps of 0 to 40 ms, which is more than a real call has. It was not compared with real packets.

@@ -1,7 +1,6 @@
 package datamodel
 
 import (
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -14,7 +13,7 @@ const delaySampleInterval = time.Millisecond
 type arrival struct {
 	time          time.Duration
 	expectedCount int64 // the number of the newest packet plus 1
-	receivedCount int64
+	receivedCount uint32
 	transitTime   uint32
 }
 
@@ -24,28 +23,40 @@ type inboundStream struct {
 	drawnCount   int64     // the packets whose loss or delay is decided
 	paddingCount int64     // among the packets that are drawn next
 	inFlight     []arrival // in order of time
+	clockDrift   float64   // the local clock's minus the sender's
 
 	counters      mesh.DataCounters // without Sent
 	expectedCount int64             // counters.Expected, without wrapping
 	sampleTime    time.Duration     // of the latest delay sample; 0 before the first
 	standing      mesh.TransitFilter
+	// inlineArrivals backs inFlight until it needs more, which saves most paths a cache miss.
+	inlineArrivals [4]arrival
 }
 
+func (s *inboundStream) getNextSendTime() time.Duration { return s.schedule.getSendTime(s.drawnCount) }
+
 func (s *inboundStream) addArrival(added arrival) {
-	index := len(s.inFlight)
-	for index > 0 && s.inFlight[index-1].time > added.time {
-		index--
+	if s.inFlight == nil {
+		s.inFlight = s.inlineArrivals[:0]
 	}
-	s.inFlight = slices.Insert(s.inFlight, index, added)
+	index := len(s.inFlight)
+	s.inFlight = append(s.inFlight, added)
+	for ; index > 0 && s.inFlight[index-1].time > added.time; index-- {
+		s.inFlight[index] = s.inFlight[index-1]
+	}
+	s.inFlight[index] = added
 }
 
 // countArrivals adds the packets that have arrived at now to the counters.
 func (s *inboundStream) countArrivals(now time.Duration, isOtherClass bool) {
+	if len(s.inFlight) == 0 || s.inFlight[0].time > now {
+		return
+	}
 	var change mesh.ClassCounters
 	arrivedCount := 0
 	for ; arrivedCount < len(s.inFlight) && s.inFlight[arrivedCount].time <= now; arrivedCount++ {
 		arrived := &s.inFlight[arrivedCount]
-		change.Received += uint32(arrived.receivedCount)
+		change.Received += arrived.receivedCount
 		s.expectedCount = max(s.expectedCount, arrived.expectedCount)
 		if arrived.time-s.sampleTime >= delaySampleInterval {
 			change.DelayCount++
@@ -55,7 +66,7 @@ func (s *inboundStream) countArrivals(now time.Duration, isOtherClass bool) {
 	}
 	change.Expected = uint32(s.expectedCount) - s.counters.Expected
 	s.counters.AddClass(change, isOtherClass)
-	s.inFlight = slices.Delete(s.inFlight, 0, arrivedCount)
+	s.inFlight = s.inFlight[:copy(s.inFlight, s.inFlight[arrivedCount:])]
 }
 
 // sampleDelay returns the absolute change of the transit time since the previous sample.

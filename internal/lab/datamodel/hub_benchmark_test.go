@@ -29,10 +29,10 @@ func BenchmarkHubSecond(b *testing.B) {
 					plane.ReceiveSchedule(Schedule{Sender: site.ID, Path: path, PacketRate: packetRate})
 				}
 			}
-			transmitter, now := underlay.NewTransmitter(network), time.Duration(0)
+			var now time.Duration
 			for b.Loop() {
 				for endTime := now + time.Second; now < endTime; now += stepInterval {
-					plane.Step(now, transmitter)
+					plane.Step(now)
 				}
 			}
 		})

@@ -95,6 +95,7 @@ func (o *outboundStream) sumAdmittedDemand() (total demand) {
 		admitted := o.admitClass(class)
 		total.inelasticRate += scalePacketRate(class.inelasticRate, admitted.Inelastic, class.bitRates.Inelastic)
 		total.elasticRate += scalePacketRate(class.elasticRate, admitted.Elastic, class.bitRates.Elastic)
+		total.flowCount += class.flowCount
 		total.elasticFlowCount += class.elasticFlowCount
 	}
 	return total

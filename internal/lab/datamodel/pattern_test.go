@@ -70,7 +70,7 @@ func TestTransitTimeFollowsDriftingClocks(t *testing.T) {
 	_, before := f.readCounters(privatePath)
 	f.advance(10 * time.Second)
 	_, after := f.readCounters(privatePath)
-	if change := after.LatestTransit - before.LatestTransit; change < 2999 || change > 3001 {
-		t.Errorf("the transit time grew by %d µs in 10 s, expected 3000", change)
+	if change := after.LatestTransit - before.LatestTransit; change < 2994 || change > 3006 {
+		t.Errorf("the transit time grew by %d µs in 10 s, expected 3000 within the 6 of one packet interval", change)
 	}
 }

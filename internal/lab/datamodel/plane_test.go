@@ -37,7 +37,6 @@ type fixture struct {
 	testing.TB
 	scenario     *scenario.Scenario
 	environment  *Environment
-	transmitter  *underlay.Transmitter
 	planes       map[mesh.SiteID]*Plane
 	now          time.Duration // of the latest step
 	limitChanges []shaping.LimitChange
@@ -47,7 +46,7 @@ func newFixture(tb testing.TB) *fixture {
 	s := underlaytest.NewScenario(tb, 1)
 	network := underlay.NewNetwork(s.Topology)
 	f := &fixture{
-		TB: tb, scenario: s, environment: NewEnvironment(network), transmitter: underlay.NewTransmitter(network),
+		TB: tb, scenario: s, environment: NewEnvironment(network),
 		planes: map[mesh.SiteID]*Plane{},
 	}
 	for site, clockOffset := range map[mesh.SiteID]time.Duration{east: 0, west: westClockOffset} {
@@ -74,8 +73,8 @@ func (f *fixture) bindFlow(site mesh.SiteID, path mesh.Path, rate units.Rate, el
 func (f *fixture) advance(duration time.Duration) {
 	for endTime := f.now + duration; f.now < endTime; {
 		f.now += underlay.StepInterval
-		f.planes[east].Step(f.now, f.transmitter)
-		f.planes[west].Step(f.now, f.transmitter)
+		f.planes[east].Step(f.now)
+		f.planes[west].Step(f.now)
 	}
 }
 
@@ -101,6 +100,11 @@ func (f *fixture) countReceivedPackets(path mesh.Path, duration time.Duration) u
 	f.advance(duration)
 	_, after := f.readCounters(path)
 	return after.Received - before.Received
+}
+
+// isWithinOnePacket allows for the packet whose interval contains the end of a period.
+func isWithinOnePacket(count, expected uint32) bool {
+	return count+1 >= expected && count <= expected+1
 }
 
 func TestParallelWorkersCountLikeOne(t *testing.T) {
@@ -222,7 +226,7 @@ func TestInterruptedTunnelDropsPacketsUntilAControlPacketArrives(t *testing.T) {
 			t.Errorf("%s: received %d packets, expected the 50 from before", name, receiver.Received)
 		}
 		tunnels, tunnelCount := underlay.SplitPath(east, testCase.path)
-		f.planes[west].RecordControlPacket(tunnels[tunnelCount-1], f.now)
+		f.planes[west].RecordControlPacket(f.now, tunnels[tunnelCount-1], f.now)
 		if count := f.countReceivedPackets(testCase.path, time.Second); count < 45 {
 			t.Errorf("%s: received %d packets in the second after a control packet, expected at least 45", name, count)
 		}
@@ -237,7 +241,7 @@ func TestPausedGatewaySendsNothing(t *testing.T) {
 	f.advance(5 * time.Second)
 	f.setProcessState(east, history.ProcessRunning)
 	f.advance(time.Second)
-	if sender, receiver := f.readCounters(privatePath); sender.Sent != 100 || receiver.Expected != receiver.Received {
+	if sender, receiver := f.readCounters(privatePath); !isWithinOnePacket(sender.Sent, 100) || receiver.Expected != receiver.Received {
 		t.Errorf("counters %+v and %+v, expected 100 packets and no loss", sender, receiver)
 	}
 }
@@ -271,7 +275,7 @@ func TestElasticFlowStallsOnAFailedPathAndPaddingDoesNot(t *testing.T) {
 	}
 	f.setFault("{action: fail, uplinks: {name: east}, direction: in}", true)
 	f.advance(200 * time.Millisecond)
-	if count := f.countReceivedPackets(privatePath, 3*time.Second); count != 4 {
+	if count := f.countReceivedPackets(privatePath, 3*time.Second); !isWithinOnePacket(count, 4) {
 		t.Errorf("received %d packets in 3 s without acknowledgements, expected 4", count)
 	}
 	f.planes[east].SendPadding(f.now, privatePath, 10)
@@ -333,7 +337,7 @@ func TestSecondPathCountsCopiesUnlessPaused(t *testing.T) {
 		second := mesh.SecondPath{Path: privatePath, IsPaused: isPaused}
 		f.planes[east].HandleFlowEvent(history.FlowEvent{Kind: history.FlowPlaced, Path: lossyPath, Second: second}, Traffic{Rate: voiceRate})
 		f.advance(time.Second)
-		if count := f.countReceivedPackets(privatePath, time.Second); count != expectedCount {
+		if count := f.countReceivedPackets(privatePath, time.Second); !isWithinOnePacket(count, expectedCount) || isPaused && count > 0 {
 			t.Errorf("paused %v: %d copies in 1 s, expected %d", isPaused, count, expectedCount)
 		}
 	}
@@ -360,6 +364,32 @@ func TestDrawingOncePerStepKeepsLossDelayAndJitter(t *testing.T) {
 	for index, name := range []string{"loss", "delay", "jitter"} {
 		if actual, expected := results[1][index], results[0][index]; !(math.Abs(actual/expected-1) < 0.08) {
 			t.Errorf("%s %v, expected %v within 8%%", name, actual, expected)
+		}
+	}
+}
+
+func TestPacketsThatAreDrawnLateMeetTheLinkStatesOfTheirSendTimes(t *testing.T) {
+	for _, readInterval := range []time.Duration{underlay.StepInterval, 150 * time.Millisecond, 3 * time.Second} {
+		f := newFixture(t)
+		network, receiver := f.environment.Network, f.planes[west]
+		link, _ := network.UplinkLinks(scenario.UplinkID{Site: east})
+		f.bindFlow(east, privatePath, voiceRate, false)
+		var counters mesh.DataCounters
+		for f.now < 3*time.Second {
+			f.now += underlay.StepInterval
+			// One call sends two packets in each 40 ms from the start of its schedule, and 25 such periods lose both.
+			if offset := (f.now - underlay.StepInterval) % (80 * time.Millisecond); offset%(40*time.Millisecond) == 0 {
+				network.RecordLinkState(f.now, underlay.LinkState{Link: link, Outage: offset != 0 && f.now < 2*time.Second})
+			}
+			if isRead := f.now%readInterval == 0; isRead || f.now >= receiver.NextDeadline() {
+				receiver.Advance(f.now)
+				if isRead {
+					counters = receiver.ReadCounters(f.now, privatePath.Reverse(east))
+				}
+			}
+		}
+		if !isWithinOnePacket(counters.Expected, 148) || counters.Expected-counters.Received != 50 {
+			t.Errorf("reading every %v: counters %+v, expected 50 of 148 packets to be lost", readInterval, counters)
 		}
 	}
 }

@@ -6,31 +6,12 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh/prefetch"
 )
 
-// prefetchBatchSize streams fit into a core's own cache, beside the gateway's state of their paths.
-const prefetchBatchSize = 128
+// maxPrefetchedStreamCount streams fit into a core's own cache, beside the gateway's state of their paths.
+const maxPrefetchedStreamCount = 128
 
-// prefetchDueStreams prefetches what drawing reads of the streams that have a packet before endTime.
-func (p *Plane) prefetchDueStreams(endTime time.Duration, streams []activeStream) {
-	for _, active := range streams {
-		if active.nextSendTime < endTime {
-			prefetch.Value(&active.stream.inbound)
-			prefetch.Value(&active.stream.path)
-			prefetch.Value(&active.stream.expedited)
-		}
-	}
-	network := p.options.Environment.Network
-	for _, active := range streams {
-		if s := active.stream; active.nextSendTime < endTime {
-			prefetch.Slice(s.inbound.inFlight[:min(len(s.inbound.inFlight)+1, cap(s.inbound.inFlight))])
-			prefetch.Value(&network.Topology().Site(s.path.Site).ClockDrift)
-			network.PrefetchUplink(s.path.FirstLeg().Site, s.path.FirstLeg().Remote)
-		}
-	}
-}
-
-// prefetchCounters expects that a gateway which reads one path's counters at now reads most of the others too.
-func (p *Plane) prefetchCounters(now time.Duration) {
-	if now == p.prefetchTime || len(p.activeStreams) > prefetchBatchSize {
+// prefetchStreams expects that a gateway which reads one path's counters at now reads most of the others too.
+func (p *Plane) prefetchStreams(now time.Duration) {
+	if now == p.prefetchTime || len(p.activeStreams) > maxPrefetchedStreamCount {
 		return
 	}
 	p.prefetchTime = now
@@ -38,8 +19,10 @@ func (p *Plane) prefetchCounters(now time.Duration) {
 		prefetch.Value(active.stream)
 	}
 	for _, active := range p.activeStreams {
-		prefetch.Slice(active.stream.inbound.inFlight)
-		prefetch.Slice(active.stream.outbound.classes)
-		prefetch.Value(active.stream.outbound.meter)
+		s := active.stream
+		prefetch.Slice(s.inbound.inFlight)
+		prefetch.Slice(s.outbound.classes)
+		prefetch.Value(s.outbound.meter)
+		p.options.Environment.Network.PrefetchUplink(s.path.FirstLeg().Site, s.path.FirstLeg().Remote)
 	}
 }

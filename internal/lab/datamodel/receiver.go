@@ -17,8 +17,9 @@ import (
 // maxBufferedCount is the number of full packets that fill the socket buffer of a paused gateway.
 const maxBufferedCount = 8192
 
-// maxStepLag bounds the work of a Step that follows skipped ones: a stream's older packets form one group.
-const maxStepLag = 100 * time.Millisecond
+// maxDrawLag is the age from which Advance draws the packets of a path whose counters nobody reads.
+// With the two sample intervals that may pass between such calls, it is below underlay.PastStateLifetime.
+const maxDrawLag = 200 * time.Millisecond
 
 // receiver is the part of a Plane that receives.
 type receiver struct {
@@ -28,18 +29,18 @@ type receiver struct {
 
 	activeStreams []activeStream
 	workers       []*drawWorker
-	// controlSendTimes has the newest control packet that arrived by each tunnel that was ever interrupted.
+	// controlSendTimes has the send time of the control packet that ended the latest interruption of each tunnel.
 	controlSendTimes map[underlay.Tunnel]time.Duration
 	bufferedCount    int64 // since the gateway was paused
 }
 
-// activeStream is a stream with packets to draw. A step skips it without loading the stream.
+// activeStream is a stream with packets to draw. A scan skips it without loading the stream.
 type activeStream struct {
 	nextSendTime time.Duration
 	stream       *stream
 }
 
-// ReceiveSchedule passes another site's schedule to the first Step at or after schedule.Time.
+// ReceiveSchedule passes another site's schedule to the first Advance at or after schedule.Time.
 func (p *Plane) ReceiveSchedule(schedule Schedule) {
 	p.scheduleMutex.Lock()
 	defer p.scheduleMutex.Unlock()
@@ -48,9 +49,11 @@ func (p *Plane) ReceiveSchedule(schedule Schedule) {
 
 // RecordControlPacket records that a control packet reached the site. After a NAT
 // rebind or a relay's restart, that shows that tunnel carries data packets again.
-func (p *Plane) RecordControlPacket(tunnel underlay.Tunnel, sendTime time.Duration) {
-	if p.options.Environment.getInterruptionTime(tunnel) != 0 {
-		p.controlSendTimes[tunnel] = max(p.controlSendTimes[tunnel], sendTime)
+func (p *Plane) RecordControlPacket(now time.Duration, tunnel underlay.Tunnel, sendTime time.Duration) {
+	interruptionTime := p.options.Environment.getInterruptionTime(tunnel)
+	if interruptionTime != 0 && p.controlSendTimes[tunnel] < interruptionTime && interruptionTime <= sendTime {
+		p.DrawPackets(now)
+		p.controlSendTimes[tunnel] = sendTime
 	}
 }
 
@@ -78,39 +81,43 @@ func (p *Plane) applySchedules(now time.Duration) {
 			continue // the local process does not have the keys
 		}
 		s := p.ensureClass(schedule.Path.Reverse(schedule.Sender), schedule.IsExpedited)
+		p.drawStream(s, schedule.Time)
 		s.inbound.schedule = schedule
+		topology := p.options.Environment.Network.Topology()
+		s.inbound.clockDrift = topology.Site(p.options.Site).ClockDrift - topology.Site(schedule.Sender).ClockDrift
 		s.inbound.paddingCount += int64(schedule.PaddingCount)
 		p.activateStream(s)
 	}
 }
 
-// activateStream makes the next drawPackets visit s.
+// activateStream makes drawPackets visit s.
 func (p *Plane) activateStream(s *stream) {
 	if s.activePosition == 0 {
 		p.activeStreams = append(p.activeStreams, activeStream{stream: s})
 		s.activePosition = len(p.activeStreams)
 	}
-	p.activeStreams[s.activePosition-1].nextSendTime = 0
+	p.activeStreams[s.activePosition-1].nextSendTime = s.inbound.getNextSendTime()
 }
 
-func (p *Plane) drawDueStreams(now time.Duration, streams []activeStream, transmitter *underlay.Transmitter) {
-	endTime := now + p.options.StepInterval
+// drawStream draws the packets of s that were sent before now.
+func (p *Plane) drawStream(s *stream, now time.Duration) {
+	if s.activePosition != 0 {
+		p.drawDueStreams(now, now, p.activeStreams[s.activePosition-1:][:1])
+	}
+}
+
+func (p *Plane) drawDueStreams(now, endTime time.Duration, streams []activeStream) {
 	for index := range streams {
-		if index%prefetchBatchSize == 0 {
-			p.prefetchDueStreams(endTime, streams[index:min(index+prefetchBatchSize, len(streams))])
-		}
-		active := &streams[index]
-		if active.nextSendTime < endTime {
-			active.stream.inbound.countArrivals(now, active.stream.isOtherClass())
-			p.drawStreamPackets(active.stream, endTime, transmitter)
-			active.nextSendTime = active.stream.inbound.schedule.getSendTime(active.stream.inbound.drawnCount)
+		if active := &streams[index]; active.nextSendTime < endTime {
+			p.drawStreamPackets(active.stream, now, endTime)
+			active.nextSendTime = active.stream.inbound.getNextSendTime()
 		}
 	}
 }
 
-// drawPackets also deactivates the streams that have ended.
-func (p *Plane) drawPackets(now time.Duration, transmitter *underlay.Transmitter) {
-	p.drawInParallel(now, transmitter)
+// drawPackets draws the packets that are sent before endTime, and deactivates the streams that have ended.
+func (p *Plane) drawPackets(now, endTime time.Duration) {
+	p.drawInParallel(now, endTime)
 	for index := 0; index < len(p.activeStreams); {
 		active := &p.activeStreams[index]
 		if active.nextSendTime != scenario.Forever {
@@ -126,57 +133,58 @@ func (p *Plane) drawPackets(now time.Duration, transmitter *underlay.Transmitter
 
 // drawStreamPackets draws the packets that are sent before endTime. Those of one
 // delaySampleInterval form a group, of which only the last has a delay of its own.
-func (p *Plane) drawStreamPackets(s *stream, endTime time.Duration, transmitter *underlay.Transmitter) {
+func (p *Plane) drawStreamPackets(s *stream, now, endTime time.Duration) {
 	inbound, schedule := &s.inbound, &s.inbound.schedule
-	sender, path, endCount := schedule.Sender, schedule.Path, schedule.countPackets(endTime)
+	endCount := schedule.countPackets(endTime)
 	if inbound.drawnCount >= endCount {
 		return
 	}
-	tunnels, tunnelCount := underlay.SplitPath(sender, path)
-	if p.isBlocked(path, tunnels[tunnelCount-1]) {
+	route := pathCrossing{queues: s.queues}
+	route.tunnels, route.tunnelCount = underlay.SplitPath(schedule.Sender, schedule.Path)
+	if p.isBlocked(schedule.Path, route.tunnels[route.tunnelCount-1]) {
 		inbound.drawnCount, inbound.paddingCount = endCount, 0
-	} else if p.options.DrawsOncePerStep && endCount-inbound.drawnCount > 1 {
-		p.drawOneGroup(s, endCount)
 	}
-	for inbound.drawnCount < endCount {
-		sendTime := schedule.getSendTime(inbound.drawnCount)
-		groupEndTime := max(sendTime+delaySampleInterval, endTime-maxStepLag)
-		groupEnd := min(max(schedule.countPackets(groupEndTime), inbound.drawnCount+1), endCount)
-		groupSize := groupEnd - inbound.drawnCount
-		delay, isDelivered := p.transmitPacket(transmitter, s.queues, tunnels[:tunnelCount])
-		group := arrival{expectedCount: groupEnd, receivedCount: 1}
+	isOtherClass := s.isOtherClass()
+	for sendTime := inbound.getNextSendTime(); inbound.drawnCount < endCount; {
+		groupEnd := inbound.drawnCount + 1
+		nextSendTime := schedule.getSendTime(groupEnd)
+		// A late Step must not do the work of those that it replaces, so the older packets form one group too.
+		groupEndTime := max(sendTime+delaySampleInterval, endTime-underlay.PastStateLifetime)
+		switch {
+		case p.options.DrawsOncePerStep:
+			groupEnd, sendTime = endCount, schedule.getSendTime(endCount-1)
+		case nextSendTime < groupEndTime:
+			groupEnd = min(max(schedule.countPackets(groupEndTime), groupEnd), endCount)
+			nextSendTime = schedule.getSendTime(groupEnd)
+		}
+		// No later packet can arrive before this one is sent, so counting now keeps the order and the queue short.
+		inbound.countArrivals(min(sendTime, now), isOtherClass)
+		route.advance(p.options.Environment.Network, sendTime)
+		p.drawGroup(s, &route, sendTime, groupEnd)
+		sendTime = nextSendTime
+	}
+}
+
+// drawGroup draws the packets before number endCount, which are sent at sendTime.
+func (p *Plane) drawGroup(s *stream, route *pathCrossing, sendTime time.Duration, endCount int64) {
+	inbound, random := &s.inbound, p.options.Random
+	groupSize := endCount - inbound.drawnCount
+	delay, isDelivered := route.transmitPacket(random)
+	group := arrival{expectedCount: endCount, receivedCount: 1}
+	if !isDelivered {
+		group.expectedCount, group.receivedCount = endCount-1, 0
+	}
+	if groupSize > 1 {
+		quality := route.getQuality()
+		group.receivedCount += uint32(drawBinomial(random, groupSize-1, quality.Delivery))
 		if !isDelivered {
-			group.expectedCount, group.receivedCount = groupEnd-1, 0
+			delay = quality.DrawDelay(random)
 		}
-		if groupSize > 1 {
-			quality := p.options.Environment.Network.MeasureOneWay(sender, path, s.queues)
-			group.receivedCount += drawBinomial(p.options.Random, groupSize-1, quality.Delivery)
-			delay = cmp.Or(delay, quality.Delay)
-		}
-		group.time = sendTime + delay
-		group.transitTime = uint32((delay + p.getClockDifference(schedule, sendTime)).Microseconds())
-		p.admitGroup(s, group, groupSize)
-		inbound.drawnCount = groupEnd
 	}
-}
-
-// drawOneGroup draws the packets before number endCount, which arrive together with the last.
-func (p *Plane) drawOneGroup(s *stream, endCount int64) {
-	schedule, groupSize := &s.inbound.schedule, endCount-s.inbound.drawnCount
-	quality := p.options.Environment.Network.MeasureOneWay(schedule.Sender, schedule.Path, s.queues)
-	sendTime, delay := schedule.getSendTime(endCount-1), quality.DrawDelay(p.options.Random)
-	p.admitGroup(s, arrival{
-		time: sendTime + delay, expectedCount: endCount, receivedCount: drawBinomial(p.options.Random, groupSize, quality.Delivery),
-		transitTime: uint32((delay + p.getClockDifference(schedule, sendTime)).Microseconds()),
-	}, groupSize)
-	s.inbound.drawnCount = endCount
-}
-
-// getClockDifference returns the local clock minus that of the sender of schedule, at now.
-func (p *Plane) getClockDifference(schedule *Schedule, now time.Duration) time.Duration {
-	topology := p.options.Environment.Network.Topology()
-	gain := topology.Site(p.options.Site).GetClockGain(now) - topology.Site(schedule.Sender).GetClockGain(now)
-	return p.clockOffset - schedule.ClockOffset + gain
+	clockDifference := p.clockOffset - inbound.schedule.ClockOffset + time.Duration(inbound.clockDrift*float64(sendTime))
+	group.time, group.transitTime = sendTime+delay, uint32((delay + clockDifference).Microseconds())
+	p.admitGroup(s, group, groupSize)
+	inbound.drawnCount = endCount
 }
 
 // isBlocked reports whether something other than a link drops the packets of a path that ends in lastTunnel.
@@ -190,27 +198,14 @@ func (p *Plane) isBlocked(path mesh.Path, lastTunnel underlay.Tunnel) bool {
 	return interruptionTime != 0 && p.controlSendTimes[lastTunnel] < interruptionTime
 }
 
-// transmitPacket draws the delay of one packet across tunnels. The replay window discards a duplicate.
-func (p *Plane) transmitPacket(
-	transmitter *underlay.Transmitter, queues underlay.QueueMode, tunnels []underlay.Tunnel,
-) (delay time.Duration, isDelivered bool) {
-	for _, tunnel := range tunnels {
-		transmission := transmitter.TransmitThrough(queues, p.options.Random, tunnel, 0)
-		if transmission.CopyCount == 0 {
-			return 0, false
-		}
-		delay += slices.Min(transmission.Delays[:transmission.CopyCount])
-	}
-	return delay, true
-}
-
 // admitGroup accounts for a group of groupSize packets, and queues those that arrive.
 func (p *Plane) admitGroup(s *stream, group arrival, groupSize int64) {
-	paddingCount := min(s.inbound.paddingCount, groupSize)
-	s.inbound.paddingCount -= paddingCount
-	p.paddingBytes[s.path.Local] += paddingCount * paddingSize * group.receivedCount / groupSize
+	if paddingCount := min(s.inbound.paddingCount, groupSize); paddingCount > 0 {
+		s.inbound.paddingCount -= paddingCount
+		p.paddingBytes[s.path.Local] += paddingCount * paddingSize * int64(group.receivedCount) / groupSize
+	}
 	if p.state == history.ProcessPaused {
-		p.bufferedCount += group.receivedCount
+		p.bufferedCount += int64(group.receivedCount)
 	}
 	if group.receivedCount > 0 {
 		s.inbound.addArrival(group)

@@ -1,7 +1,6 @@
 package datamodel
 
 import (
-	"math"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -9,7 +8,7 @@ import (
 )
 
 // Schedule states when a site sends packets on one path, until its next Schedule for that path.
-// Packet k, counted from 0, is sent when Position + PacketRate * (time - Time) passes k.
+// Packet k, counted from 0, is sent when Position + PacketRate * (time - Time) passes the position that Spacing gives it.
 type Schedule struct {
 	Sender mesh.SiteID
 	Path   mesh.Path // as Sender sees it
@@ -19,7 +18,10 @@ type Schedule struct {
 	Time       time.Duration
 	Position   float64 // in packets, at Time
 	PacketRate float64 // per second
-	// PaddingCount packets, which Position includes, are padding that is sent at Time.
+	Spacing    Spacing
+	// StartCount packets have been sent by Time, wherever Spacing places them. So a change of Spacing repeats none.
+	StartCount int64
+	// PaddingCount packets, which Position and StartCount include, are padding that is sent at Time.
 	PaddingCount int32
 
 	ClockOffset time.Duration // Sender's clock minus the run time
@@ -32,16 +34,21 @@ func (s *Schedule) getPosition(now time.Duration) float64 {
 }
 
 // countPackets returns the number of packets that were sent before now.
-func (s *Schedule) countPackets(now time.Duration) int64 { return int64(math.Ceil(s.getPosition(now))) }
+func (s *Schedule) countPackets(now time.Duration) int64 {
+	if s.PacketRate == 0 {
+		return s.StartCount
+	}
+	return max(s.StartCount, s.Spacing.countPackets(s.getPosition(now)))
+}
 
 // getSendTime returns when the packet with the given number is sent, or scenario.Forever.
 func (s *Schedule) getSendTime(packetNumber int64) time.Duration {
-	remainingCount := float64(packetNumber) - s.Position
 	switch {
-	case remainingCount < 0:
+	case packetNumber < s.StartCount:
 		return s.Time
 	case s.PacketRate == 0:
 		return scenario.Forever
 	}
+	remainingCount := max(s.Spacing.getPacketPosition(packetNumber)-s.Position, 0)
 	return s.Time + time.Duration(min(remainingCount/s.PacketRate*float64(time.Second), float64(scenario.Forever/2)))
 }

@@ -131,8 +131,8 @@ func (d *modelledDataPlane) recordDelivery(id mesh.SiteID, delivery history.Deli
 		return
 	}
 	tunnel := underlay.Tunnel{From: delivery.From, To: scenario.UplinkID{Site: id, Index: delivery.To}}
-	sendTime := delivery.SendTime - d.cluster.origin
-	d.usePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(tunnel, sendTime) })
+	sendTime, arrivalTime := delivery.SendTime-d.cluster.origin, delivery.ArrivalTime-d.cluster.origin
+	d.usePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(arrivalTime, tunnel, sendTime) })
 }
 
 func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {
@@ -148,7 +148,7 @@ func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {
 func (d *modelledDataPlane) handleScheduleFrame(payload []byte) error {
 	c := d.cluster
 	schedules, _, err := decodeRecords(payload, func(schedule datamodel.Schedule) bool {
-		return hasPath(c.scenario.Topology, schedule.Sender, schedule.Path) && c.sites[schedule.Path.Site] != nil
+		return hasPath(c.scenario.Topology, schedule.Sender, schedule.Path) && c.sites[schedule.Path.Site] != nil && schedule.Spacing.IsValid()
 	})
 	for _, schedule := range schedules {
 		c.sites[schedule.Path.Site].dataPlane.ReceiveSchedule(schedule)
@@ -195,7 +195,6 @@ func (d *modelledDataPlane) start() {
 
 func (d *modelledDataPlane) runSteps(sites []*site) error {
 	c := d.cluster
-	transmitter := underlay.NewUncountedTransmitter(d.environment.Network)
 	var minPause time.Duration
 	for dueIndex := 0; ; {
 		dueTime := time.Duration(dueIndex) * dataStepInterval
@@ -209,7 +208,7 @@ func (d *modelledDataPlane) runSteps(sites []*site) error {
 		d.updateEnvironment(d.applyLinkStates)
 		for _, site := range sites {
 			d.usePlane(site, func(plane *datamodel.Plane) {
-				plane.Step(stepTime, transmitter)
+				plane.Step(stepTime)
 				// The sites take turns, so that their gateways do not all wake together.
 				if (stepIndex+int(site.spec.ID))%stepsPerReport <= stepIndex-dueIndex {
 					d.reportCountersLocked(site, stepTime)

@@ -1,11 +1,11 @@
 package runner
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
-	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -22,11 +22,10 @@ func TestScheduleOfAnotherHostBecomesReceivedPackets(t *testing.T) {
 			t.Errorf("path %+v: error %v, expected valid %t", path, err, isValid)
 		}
 	}
-	transmitter := underlay.NewTransmitter(dataPlane.environment.Network)
 	for now := time.Duration(0); now < time.Second; now += dataStepInterval {
-		receiver.dataPlane.Step(now, transmitter)
+		receiver.dataPlane.Step(now)
 	}
-	if counters := receiver.dataPlane.ReadCounters(2*time.Second, mesh.Path{Site: east}); counters.Received != 50 {
+	if counters := maps.Collect(receiver.dataPlane.ReadChangedCounters(2 * time.Second))[mesh.Path{Site: east}]; counters.Received != 50 {
 		t.Errorf("counters %+v, expected 50 received packets", counters)
 	}
 }

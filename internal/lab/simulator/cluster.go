@@ -19,6 +19,7 @@ func (s *simulation) FindLeader() mesh.SiteID {
 
 // SetLinkFault implements player.Cluster.
 func (s *simulation) SetLinkFault(event *scenario.Event, active bool) error {
+	s.drawDataPackets()
 	s.network.SetFault(*event, active)
 	return nil
 }
@@ -93,6 +94,7 @@ func (s *simulation) synchronizeNode(site mesh.SiteID) *node {
 	node.now = s.now
 	node.inbox.collectArrivals()
 	node.admitPackets()
+	s.drawDataPackets()
 	s.requestVisit(site, s.now)
 	return node
 }

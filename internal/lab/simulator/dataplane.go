@@ -3,7 +3,6 @@ package simulator
 import (
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -14,7 +13,6 @@ import (
 func (n *node) createDataPlane() {
 	sim := n.simulation
 	if sim.options.DataPlane == history.DataPlaneNone {
-		n.dataStepTime = scenario.Forever
 		return
 	}
 	n.dataPlane = datamodel.NewPlane(datamodel.Options{
@@ -23,6 +21,17 @@ func (n *node) createDataPlane() {
 		SendSchedule:  func(schedule datamodel.Schedule) { sim.getNode(schedule.Path.Site).dataPlane.ReceiveSchedule(schedule) },
 		OnLimitChange: n.addLimitChange,
 	}, n.clockOffset)
+}
+
+// drawDataPackets must precede a fault, so that the fault does not affect the packets that were sent before it.
+func (s *simulation) drawDataPackets() {
+	if s.options.DataPlane == history.DataPlaneNone || s.dataDrawTime >= s.now {
+		return
+	}
+	s.dataDrawTime = s.now
+	for _, node := range s.nodes {
+		node.dataPlane.DrawPackets(s.now)
+	}
 }
 
 func (n *node) addLimitChange(change shaping.LimitChange) {

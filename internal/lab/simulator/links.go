@@ -73,7 +73,7 @@ func (l *linkStepper) String() string { return "link model" }
 // publishStates applies the states of the last step at now, and appends them to samples. No window may be running.
 func (l *linkStepper) publishStates(now time.Duration, samples []history.LinkSample) []history.LinkSample {
 	for _, state := range l.states {
-		l.network.SetLinkState(state)
+		l.network.RecordLinkState(now, state)
 		samples = append(samples, history.LinkSample{Time: now, LinkState: state})
 	}
 	l.states = nil

@@ -62,7 +62,7 @@ func (n *node) admitPackets() {
 		})
 		if n.dataPlane != nil {
 			tunnel := underlay.Tunnel{From: p.from, To: scenario.UplinkID{Site: n.site.ID, Index: p.toUplink}}
-			n.dataPlane.RecordControlPacket(tunnel, p.sendTime)
+			n.dataPlane.RecordControlPacket(n.now, tunnel, p.sendTime)
 		}
 		if n.process == nil || !n.process.bufferPacket(p) {
 			packetPool.Put(p)

@@ -45,8 +45,7 @@ type node struct {
 	inbox           inbox
 	sentPacketCount uint64
 
-	dataPlane    *datamodel.Plane // nil with history.DataPlaneNone
-	dataStepTime time.Duration    // of the next step; scenario.Forever without a data plane
+	dataPlane *datamodel.Plane // nil with history.DataPlaneNone
 
 	player     *player.Site
 	recorder   history.Recorder
@@ -127,7 +126,10 @@ func (n *node) getNextEventTime() time.Duration {
 	if n.isRunning() {
 		wakeTime = n.process.getWakeTime(n.inbox.getReadableTime(mesh.Urgent))
 	}
-	return min(n.launchTime, n.dataStepTime, n.getPlayerDeadline(), wakeTime)
+	if n.dataPlane != nil {
+		wakeTime = min(wakeTime, n.dataPlane.NextDeadline())
+	}
+	return min(n.launchTime, n.getPlayerDeadline(), wakeTime)
 }
 
 func (n *node) getPlayerDeadline() time.Duration {
@@ -143,9 +145,8 @@ func (n *node) processEvents() error {
 		n.launchTime = scenario.Forever
 		return n.startProcess()
 	}
-	if n.dataStepTime <= n.now {
-		n.dataPlane.Step(n.dataStepTime, n.worker.dataTransmitter)
-		n.dataStepTime += underlay.StepInterval
+	if n.dataPlane != nil {
+		n.dataPlane.Advance(n.now)
 	}
 	if n.getPlayerDeadline() <= n.now {
 		n.player.Advance(n.now)

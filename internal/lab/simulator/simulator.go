@@ -46,6 +46,7 @@ type simulation struct {
 	links    *linkStepper
 	// dataEnvironment is read by the nodes' data planes.
 	dataEnvironment *datamodel.Environment
+	dataDrawTime    time.Duration // of the last drawDataPackets
 	timeline        *player.Timeline
 	history         *history.History
 	pool            *workerPool

@@ -20,13 +20,11 @@ type task interface {
 
 // worker is the state of one thread. The coordinator accesses it between windows.
 type worker struct {
-	transmitter *underlay.Transmitter
-	// dataTransmitter draws data packets.
-	dataTransmitter *underlay.Transmitter
-	datagrams       [readBatchSize]mesh.Datagram // scratch space for thread.readPackets
-	flowLoads       []shaping.FlowLoad           // since the last linkStepper.collectLoad
-	limitChanges    []shaping.LimitChange        // likewise
-	paddingBytes    []underlay.LinkBytes         // likewise
+	transmitter  *underlay.Transmitter
+	datagrams    [readBatchSize]mesh.Datagram // scratch space for thread.readPackets
+	flowLoads    []shaping.FlowLoad           // since the last linkStepper.collectLoad
+	limitChanges []shaping.LimitChange        // likewise
+	paddingBytes []underlay.LinkBytes         // likewise
 }
 
 // workerPool runs the tasks of each window in parallel. The calling goroutine is workers[0].
@@ -53,9 +51,7 @@ func newWorkerPool(workerCount int, network *underlay.Network) *workerPool {
 	first := &batch{}
 	pool := &workerPool{nextBatch: first}
 	for range workerCount {
-		pool.workers = append(pool.workers, &worker{
-			transmitter: underlay.NewTransmitter(network), dataTransmitter: underlay.NewUncountedTransmitter(network),
-		})
+		pool.workers = append(pool.workers, &worker{transmitter: underlay.NewTransmitter(network)})
 	}
 	for _, worker := range pool.workers[1:] {
 		pool.waitGroup.Add(1)

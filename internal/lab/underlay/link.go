@@ -46,7 +46,7 @@ type LinkState struct {
 }
 
 // link is one direction of a link, with its active faults applied.
-// The fields that every packet reads come first, to share a cache line.
+// The fields that every packet reads come first, to share cache lines.
 type link struct {
 	delay          time.Duration
 	queueDelay     time.Duration
@@ -54,8 +54,10 @@ type link struct {
 	jitterTail     float64
 	loss           float64 // independent per packet; 1 on a failed link
 	overflowLoss   float64
-	outage         bool
 	impairments    *impairments
+	changeTime     time.Duration // of the last RecordLinkState
+	outage         bool
+	previous       *link      // before changeTime, or nil
 	elasticBackoff float64    // see LinkState
 	capacity       units.Rate // 0 means unlimited
 	foreignLoad    units.Rate
@@ -100,12 +102,10 @@ func (n *Network) UplinkLinks(uplink scenario.UplinkID) (out, in LinkID) {
 	return out, out + 1
 }
 
-// PrefetchUplink prefetches the state of the direction out of an uplink.
+// PrefetchUplink prefetches the state of both directions of an uplink.
 func (n *Network) PrefetchUplink(site mesh.SiteID, index mesh.UplinkIndex) {
-	uplink := scenario.UplinkID{Site: site, Index: index}
-	out, _ := n.UplinkLinks(uplink)
-	prefetch.Value(&n.links[out])
-	prefetch.Value(&n.uplinkTrunks[getUplinkNumber(uplink)])
+	out, in := n.UplinkLinks(scenario.UplinkID{Site: site, Index: index})
+	prefetch.Slice(n.links[out : in+1])
 }
 
 // AppendPathLinks appends the links that a packet from source crosses on path.

@@ -34,9 +34,6 @@ func NewTransmitter(network *Network) *Transmitter {
 	return &Transmitter{network: network, byteCounts: make([]uint32, network.LinkCount())}
 }
 
-// NewUncountedTransmitter returns a Transmitter for packets that are load already, and so counts no bytes.
-func NewUncountedTransmitter(network *Network) *Transmitter { return &Transmitter{network: network} }
-
 // Transmit draws the loss and delay of a UDP datagram with payloadSize bytes.
 func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int) Transmission {
 	return t.TransmitThrough(CurrentQueues, random, tunnel, payloadSize)
@@ -52,8 +49,7 @@ func (t *Transmitter) TransmitThrough(queues QueueMode, random *rand.Rand, tunne
 	// One draw decides on which link, if any, the packet is lost.
 	lossDraw := random.Float64()
 	quality := OneWayQuality{Delay: route.coreDelay, Delivery: 1}
-	result := Transmission{CopyCount: 1}
-	var holdTime time.Duration
+	packet := packetDraw{copyCount: 1}
 	for _, id := range route.links[:route.linkCount] {
 		t.countPacket(id, payloadSize)
 		t.network.links[id].appendQuality(&quality, queues)
@@ -61,17 +57,32 @@ func (t *Transmitter) TransmitThrough(queues QueueMode, random *rand.Rand, tunne
 			return Transmission{}
 		}
 		if added := t.network.links[id].impairments; added != nil {
-			if random.Float64() < added.duplicate {
-				result.CopyCount = 2
-			}
-			if random.Float64() < added.reorder {
-				holdTime += added.reorderDelay
-			}
+			packet.applyImpairments(random, added)
 		}
 	}
 	quality.Delay = getMeanDelay(quality.Delay, math.Sqrt(quality.Variance))
+	return packet.drawDelays(random, &quality)
+}
+
+// packetDraw is what the degraded links of a tunnel do to a packet that is not lost.
+type packetDraw struct {
+	copyCount int
+	holdTime  time.Duration
+}
+
+func (p *packetDraw) applyImpairments(random *rand.Rand, added *impairments) {
+	if random.Float64() < added.duplicate {
+		p.copyCount = 2
+	}
+	if random.Float64() < added.reorder {
+		p.holdTime += added.reorderDelay
+	}
+}
+
+func (p *packetDraw) drawDelays(random *rand.Rand, quality *OneWayQuality) Transmission {
+	result := Transmission{CopyCount: p.copyCount}
 	for index := range result.CopyCount {
-		result.Delays[index] = holdTime + quality.DrawDelay(random)
+		result.Delays[index] = p.holdTime + quality.DrawDelay(random)
 	}
 	return result
 }
@@ -87,9 +98,6 @@ func (t *Transmitter) DrainBytes(counts []LinkBytes) []LinkBytes {
 }
 
 func (t *Transmitter) countPacket(id LinkID, payloadSize int) {
-	if t.byteCounts == nil {
-		return
-	}
 	if t.byteCounts[id] == 0 {
 		t.usedLinks = append(t.usedLinks, id)
 	}
