@@ -23,7 +23,7 @@ const (
 func (g *Gateway) setStandingProbes(active *config.Config) {
 	g.shards.Lock()
 	defer g.shards.Unlock()
-	for _, monitor := range g.prober.Monitors() {
+	for monitor := range g.prober.Monitors {
 		g.prober.SetBaseRate(monitor, probe.RateNone)
 	}
 	for _, relay := range active.HomeRelays(g.site) {

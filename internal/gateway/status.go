@@ -73,7 +73,7 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 			Rate: g.flows.UplinkRate(index), IsRelaying: relayTimes[index] != 0 && now.Sub(relayTimes[index]) < relayIdleTimeout,
 		})
 	}
-	for _, monitor := range g.prober.Monitors() {
+	for monitor := range g.prober.Monitors {
 		status.addPath(monitor.State())
 		status.Uplinks[monitor.Path.Local].addPath(monitor.State())
 	}
@@ -113,15 +113,27 @@ func (g *Gateway) ListPeers(now mesh.Time) []Peer {
 func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []steering.PathStatus {
 	g.shards.Lock()
 	defer g.shards.Unlock()
-	monitors := g.prober.Monitors()
-	if site != 0 {
-		monitors = g.prober.FindPeer(site).Monitors()
+	monitors := g.prober.FindPeer(site).Monitors()
+	if site == 0 {
+		monitors = slices.Collect(g.prober.Monitors)
 	}
 	paths := make([]steering.PathStatus, len(monitors))
 	for index, monitor := range monitors {
 		paths[index] = g.steering.DescribePath(now, monitor)
 	}
 	return paths
+}
+
+// GetPathStatus describes path, which need not be monitored. It starts no measurement.
+func (g *Gateway) GetPathStatus(now mesh.Time, path mesh.Path) steering.PathStatus {
+	g.shards.Lock()
+	defer g.shards.Unlock()
+	for _, monitor := range g.prober.FindPeer(path.Site).Monitors() {
+		if monitor.Path == path {
+			return g.steering.DescribePath(now, monitor)
+		}
+	}
+	return steering.PathStatus{Path: path}
 }
 
 // ExplainFlow evaluates the paths to destination under flowPolicy, without side effects.

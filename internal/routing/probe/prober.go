@@ -54,18 +54,24 @@ func (p *Prober) Tunnels(site *config.Site) iter.Seq2[mesh.Path, Attributes] {
 	return p.shards[0].Tunnels(site)
 }
 
-// Peers returns every peer. The slice is valid until a shard next runs.
-func (p *Prober) Peers() []*Peer { return concatenateLists(p.shards, (*Shard).Peers) }
-
-// Monitors returns the monitors of all peers. The slice is valid until a shard next runs.
-func (p *Prober) Monitors() []*Monitor { return concatenateLists(p.shards, (*Shard).Monitors) }
-
-func concatenateLists[T Peer | Monitor](shards []*Shard, getList func(*Shard) []*T) []*T {
-	all := slices.Clip(getList(shards[0]))
-	for _, shard := range shards[1:] {
-		all = append(all, getList(shard)...)
+// Peers returns every peer, in a new slice if there are several shards. It is valid until a shard next runs.
+func (p *Prober) Peers() []*Peer {
+	peers := slices.Clip(p.shards[0].Peers())
+	for _, shard := range p.shards[1:] {
+		peers = append(peers, shard.Peers()...)
 	}
-	return all
+	return peers
+}
+
+// Monitors iterates over the monitors of all peers, of which a hub has tens of thousands.
+func (p *Prober) Monitors(yield func(*Monitor) bool) {
+	for _, shard := range p.shards {
+		for _, monitor := range shard.Monitors() {
+			if !yield(monitor) {
+				return
+			}
+		}
+	}
 }
 
 // FindPeer returns the peer with the ID site, or nil.

@@ -21,7 +21,7 @@ type TransitOutages struct {
 // FindTransitOutages derives the outages from all monitors, so its caller should keep the result for a tick.
 func (p *Prober) FindTransitOutages(now mesh.Time) *TransitOutages {
 	outages := &TransitOutages{isDown: make(map[transitLink]bool)}
-	for _, monitor := range p.Monitors() {
+	for monitor := range p.Monitors {
 		if monitor.Path.IsRelayed() {
 			continue
 		}

@@ -10,7 +10,6 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/server/history"
 )
 
@@ -40,12 +39,8 @@ func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
 
 func (e encoder) encodeMoveEvent(now mesh.Time, g *gateway.Gateway, pending *pendingMove) *pathmeshv1.Event {
 	describePath := func(path mesh.Path) *pathmeshv1.PathStatus {
-		for _, status := range g.ListPaths(now, path.Site) {
-			if status.Path == path {
-				return e.encodePathStatus(&status)
-			}
-		}
-		return e.encodePathStatus(&steering.PathStatus{Path: path})
+		status := g.GetPathStatus(now, path)
+		return e.encodePathStatus(&status)
 	}
 	first := e.encodeFlow(&pending.first.Info)
 	move := &pathmeshv1.FlowMove{
