@@ -62,7 +62,7 @@ With real gateways and 100,000 routes, `pathmesh routes ADDRESS` takes 16 ms, th
 A reviewer read `announce`, `rib` and the import, but not the hooks in steering, the flow table and the forwarder. It found no fault in the protocol, and these:
 
 - Fixed: a learned prefix within a hub's summary took that hub's `cleartext_routes`, and routes in other segments were accepted.
-- Open: [bug 760](bug-760-summary-hides-learned-prefix.md).
+- Fixed later: [bug 760](bug-760-summary-hides-learned-prefix.md).
 - Open and unmeasured: the core's longest step. A gateway that joins a mesh in which 3,000 sites announce verifies all their signatures in one, about 0.2 s by estimate.
   A cap on the signed records of an update would bound it. Damping also scans all its penalties at each announcement.
 - Open: four quick losses of a LAN's carrier damp all of a site's routes for 30 to 60 s, even those that no other site has.

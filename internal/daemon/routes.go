@@ -30,6 +30,7 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerO
 	d.routeInstaller = installer
 	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
 		installer.SetConfig(g.Config(), g.ConfigPlane().State() == replication.StateCatchingUp)
+		installer.SetRoutes(g.RouteTable())
 	})
 	return func(site mesh.SiteID, state *transport.PeerState) {
 		var addresses []netip.Addr

@@ -86,13 +86,9 @@ func (c *kernelChange) recordError(err error, harmlessErrors ...error) {
 	}
 }
 
-// A host without IPv6 cannot leak or forward it. The kernel reports one of these errors for its IPv6 rules and routes.
-var missingIPv6Errors = []error{unix.EAFNOSUPPORT, unix.EOPNOTSUPP, unix.EACCES}
-
+// recordAddition ignores the lack of IPv6, because such a host can neither leak nor forward it.
 func (c *kernelChange) recordAddition(family rtnl.Family, err error) {
-	if family == rtnl.IPv6 {
-		c.recordError(err, missingIPv6Errors...)
-	} else {
+	if !rtnl.IsMissingFamily(family, err) {
 		c.recordError(err)
 	}
 }

@@ -13,6 +13,7 @@
 //	kernel.go     does all that once, at boot
 //	installer.go  repeats it after every change of the configuration or the host
 //	announcer.go  then updates the routes that a routing daemon announces to the LAN
+//	learned.go    and those for the learned prefixes that lie within a local one
 //
 // foreign_rules.go and delivery.go report what keeps packets from passing.
 package kernelroute

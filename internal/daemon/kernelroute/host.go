@@ -23,14 +23,14 @@ type hostReading struct {
 }
 
 // readHost also returns the routes of the main table that have routeProtocol.
-func readHost(conn *rtnl.Conn, deviceName string) (_ *hostReading, announced []announcedRoute, _ error) {
+func readHost(conn *rtnl.Conn, deviceName string) (_ *hostReading, announced []rtnl.Entry, _ error) {
 	links, err := uplink.ReadLinks()
 	if err != nil {
 		return nil, nil, err
 	}
 	routes, err := conn.ListMatchingRoutes(rtnl.MainTable, func(route rtnl.Route) bool {
 		if route.Protocol == routeProtocol {
-			announced = append(announced, newAnnouncedRoute(route))
+			announced = append(announced, rtnl.NewEntry(route))
 		}
 		return route.Protocol != routeProtocol
 	})

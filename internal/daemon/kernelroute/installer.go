@@ -15,6 +15,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
@@ -58,6 +59,9 @@ type Installer struct {
 	handlers Handlers
 	// inputChanges requests a pass, and hostChanges one that reads the kernel. peerChanges is as inputChanges, but less urgent.
 	inputChanges, hostChanges, peerChanges chan struct{}
+	routeChanges                           chan struct{} // follows a change of routes
+
+	routes atomic.Pointer[rib.Table] // nil before SetRoutes
 
 	input  atomic.Pointer[installerInput]
 	result atomic.Pointer[passResult] // nil before the first pass that read the kernel
@@ -72,7 +76,9 @@ type Installer struct {
 	kernel    *kernel // nil if the next pass must read the kernel
 	file      guardFile
 
-	announcer announcer // belongs to the caller of Reconcile or Run
+	// These belong to the caller of Reconcile or Run, and share a connection.
+	announcer *announcer
+	learned   rtnl.TableWriter[learnedPlan]
 }
 
 type installerInput struct {
@@ -98,14 +104,16 @@ func NewInstaller(options Options, handlers Handlers, genesis *config.Config) (i
 	i = &Installer{
 		options: options, handlers: handlers, peerAddresses: make(map[mesh.SiteID][]netip.Addr), file: guardFile{path: options.GuardFile},
 		inputChanges: make(chan struct{}, 1), hostChanges: make(chan struct{}, 1), peerChanges: make(chan struct{}, 1),
+		routeChanges: make(chan struct{}, 1), learned: rtnl.TableWriter[learnedPlan]{Class: learnedClass},
 	}
 	if i.conn, err = rtnl.Dial(); err != nil {
 		return nil, err
 	}
-	if i.announcer.conn, err = rtnl.Dial(); err != nil {
+	if i.learned.Conn, err = rtnl.Dial(); err != nil {
 		i.conn.Close()
 		return nil, err
 	}
+	i.announcer = newAnnouncer(i.learned.Conn)
 	i.input.Store(&installerInput{config: genesis, isCatchingUp: true})
 	i.file.saved, err = loadGuard(options.GuardFile)
 	handlers.SetProblem(readiness.CauseGuardFile, err) // The first pass replaces a damaged file.
@@ -115,7 +123,7 @@ func NewInstaller(options Options, handlers Handlers, genesis *config.Config) (i
 // Close leaves the guard installed, but lets other programs change its filter again.
 func (i *Installer) Close() {
 	i.conn.Close()
-	i.announcer.conn.Close()
+	i.learned.Conn.Close()
 	i.filter.Unlock()
 }
 
@@ -208,7 +216,7 @@ func (i *Installer) Reconcile() bool { return i.reconcile(context.Background(), 
 func (i *Installer) followInput(ctx context.Context) bool {
 	if result := i.result.Load(); result != nil && result.isComplete && result.installerInput == *i.input.Load() &&
 		i.announcer.canUpdate(result.announcement) {
-		return i.announcer.updateRoutes(result.announcement) == nil
+		return cmp.Or(i.followRoutes(ctx), i.announcer.updateRoutes(result.announcement)) == nil
 	}
 	return i.reconcile(ctx, false)
 }
@@ -216,24 +224,25 @@ func (i *Installer) followInput(ctx context.Context) bool {
 func (i *Installer) reconcile(ctx context.Context, readsKernel bool) bool {
 	announced, hasRead, isComplete := i.runPass(readsKernel)
 	result := i.result.Load()
+	learnedErr := i.followRoutes(ctx)
 	var err error
 	switch {
 	case result == nil:
 	case readsKernel && hasRead:
-		err = i.announcer.replaceRoutes(ctx, announced, result.announcement)
+		err = i.announcer.ReplaceEntries(ctx, announced, result.announcement)
 	case i.announcer.canUpdate(result.announcement):
 		err = i.announcer.updateRoutes(result.announcement)
 	case !readsKernel:
 		return i.reconcile(ctx, true)
 	}
-	if err != nil && ctx.Err() == nil {
+	if err = cmp.Or(learnedErr, err); err != nil && ctx.Err() == nil {
 		i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
 	}
 	return isComplete && err == nil
 }
 
 // runPass reports its problems to the handlers. If it has read the kernel, it returns the announced routes that it found.
-func (i *Installer) runPass(readsKernel bool) (announced []announcedRoute, hasRead, isComplete bool) {
+func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, isComplete bool) {
 	i.passMutex.Lock()
 	defer i.passMutex.Unlock()
 	var deviceErr error

@@ -169,8 +169,8 @@ func (v *Inventory) addInstalledPrefixes(k *kernel) {
 	v.extendAddressSpace(addressSpace)
 	space := newPrefixSet(v.AddressSpace)
 	for _, route := range k.announced { // Release 0.1 has no other routes.
-		if !space.findCovering(route.prefix).IsValid() {
-			remote = append(remote, route.prefix)
+		if !space.findCovering(route.Prefix).IsValid() {
+			remote = append(remote, route.Prefix)
 		}
 	}
 	known := newPrefixSet(v.listAllPrefixes())

@@ -18,7 +18,7 @@ type kernel struct {
 	conn      *rtnl.Conn
 	reading   *hostReading
 	installed kernelState
-	announced []announcedRoute
+	announced []rtnl.Entry
 }
 
 func readKernel(conn *rtnl.Conn, deviceName string) (k *kernel, err error) {
@@ -94,9 +94,10 @@ func InstallGuard(options Options, genesis *config.Config) error {
 // RemoveGuard deletes every rule, route and filter that this package installs.
 func RemoveGuard() error {
 	return withKernel("", func(k *kernel) error {
-		announcer := announcer{kernelChange: kernelChange{conn: k.conn}}
+		learned := rtnl.TableWriter[learnedPlan]{Conn: k.conn, Class: learnedClass}
 		return errors.Join(
-			announcer.replaceRoutes(context.Background(), k.announced, &announcement{config: config.NewEmpty()}),
+			newAnnouncer(k.conn).ReplaceEntries(context.Background(), k.announced, &announcement{config: config.NewEmpty()}),
+			learned.ReplaceRoutes(context.Background(), learnedPlan{}),
 			applyState(k.conn, k.installed, kernelState{}), kernelfilter.Remove())
 	})
 }

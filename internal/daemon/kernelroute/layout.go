@@ -22,8 +22,10 @@ const (
 	sharedTable                  // the address space, and prefixes that contain underlay addresses; the host's underlay traffic skips them
 	defaultTable                 // default routes; the host's traffic skips them unless its source belongs to the site
 	localTable                   // rejects packets for a local prefix that has no permitted route
+	learnedTable                 // see learned.go
 )
 
+// ownTables holds the routes of a Guard.
 var ownTables = []uint32{exclusiveTable, sharedTable, defaultTable, localTable}
 
 const (
@@ -144,13 +146,22 @@ func (g *Guard) listLocalLookups() (rules []rtnl.Rule) {
 		containsRemote := index < len(remote) && prefix.Contains(remote[index].Addr())
 		if prefix.Addr().Is6() && !containsRemote && !slices.ContainsFunc(underlay, prefix.Overlaps) {
 			rules = append(rules, rtnl.Rule{Priority: priorityUplinkInterface, InputInterface: hostInterface, To: prefix, Goto: priorityLocalRoute})
+			rules = g.appendLearnedLookup(rules, rtnl.Rule{Priority: priorityTunnelPort, InputInterface: hostInterface, To: prefix})
 		}
 	}
 	return rules
 }
 
+// appendLearnedLookup appends rule with learnedTable as its table. Only a mesh with an address space has learned routes.
+func (g *Guard) appendLearnedLookup(rules []rtnl.Rule, rule rtnl.Rule) []rtnl.Rule {
+	if rule.Table = learnedTable; len(g.Inventory.AddressSpace) > 0 {
+		return append(rules, rule)
+	}
+	return rules
+}
+
 func (g *Guard) listLookups(family rtnl.Family) []rtnl.Rule {
-	rules := g.listLocalLookups()
+	rules := g.appendLearnedLookup(g.listLocalLookups(), rtnl.Rule{Priority: priorityShared})
 	rules = append(rules,
 		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},
 		rtnl.Rule{Priority: priorityExclusive, Table: exclusiveTable},
@@ -210,7 +221,7 @@ func (g *Guard) listRoutes(host *hostState) []rtnl.Route {
 			}
 			routes = append(routes, blackhole)
 			if targets != nil && (remote.members[prefix] || space.members[prefix]) {
-				routes = append(routes, targets[rtnl.GetFamily(prefix)].newRoute(table, prefix))
+				routes = append(routes, targets[rtnl.GetFamily(prefix)].NewRoute(rtnl.RouteClass{Table: table, Metric: deviceMetric}, prefix))
 			}
 		}
 		discarded := newPrefixSet(prefixes)
@@ -249,13 +260,13 @@ func (g *Guard) listLocalRoutes(host *hostState) (routes []rtnl.Route) {
 }
 
 // selectRouteTargets returns nil unless host has a device that is up.
-func (g *Guard) selectRouteTargets(host *hostState) map[rtnl.Family]routeTarget {
+func (g *Guard) selectRouteTargets(host *hostState) map[rtnl.Family]rtnl.Target {
 	if !host.device.IsUp {
 		return nil
 	}
 	site, remote := newPrefixSet(g.Inventory.Site), newPrefixSet(g.Inventory.Remote)
-	return map[rtnl.Family]routeTarget{
-		rtnl.IPv4: {source: host.selectSource(rtnl.IPv4, site, remote), linkIndex: host.device.Index},
-		rtnl.IPv6: {source: host.selectSource(rtnl.IPv6, site, remote), linkIndex: host.device.Index},
+	return map[rtnl.Family]rtnl.Target{
+		rtnl.IPv4: {Type: rtnl.RouteUnicast, Source: host.selectSource(rtnl.IPv4, site, remote), LinkIndex: host.device.Index},
+		rtnl.IPv6: {Type: rtnl.RouteUnicast, Source: host.selectSource(rtnl.IPv6, site, remote), LinkIndex: host.device.Index},
 	}
 }

@@ -23,7 +23,7 @@ type pendingWork struct{ readsKernel, runsPass, repairsFilter bool }
 
 // Run follows every change until ctx is done. It leaves the guard installed.
 func (i *Installer) Run(ctx context.Context) {
-	routingChanges := rtnl.WatchRoutingChanges(ctx, append([]uint32{rtnl.MainTable}, ownTables...), i.conn, i.announcer.conn)
+	routingChanges := rtnl.WatchRoutingChanges(ctx, append([]uint32{rtnl.MainTable, learnedTable}, ownTables...), i.conn, i.learned.Conn)
 	filterChanges := rtnl.WatchFilterChanges(ctx)
 	work := pendingWork{readsKernel: true}
 	var resumeTime time.Time
@@ -41,6 +41,8 @@ func (i *Installer) Run(ctx context.Context) {
 			work.readsKernel, timer = true, time.After(0)
 		case <-i.inputChanges: // It does not wait for the pause, and leaves the other work for afterwards.
 			work.readsKernel = !i.followInput(ctx) || work.readsKernel
+		case <-i.routeChanges:
+			work.readsKernel = i.followRoutes(ctx) != nil || work.readsKernel
 		case <-timer:
 			startTime := time.Now()
 			isComplete := i.doWork(ctx, work)

@@ -151,6 +151,7 @@ func (r *RIB) publishChanges(tables *tableSet) {
 	for segment, changes := range r.pending {
 		next := *tables.getTable(segment)
 		next.learnedServices = next.learnedServices.Clone()
+		prefixes := make([]netip.Prefix, 0, len(changes))
 		next.routes = next.routes.Update(func(routes routetrie.Transaction) {
 			var sites []mesh.SiteID
 			for _, change := range changes {
@@ -163,8 +164,10 @@ func (r *RIB) publishChanges(tables *tableSet) {
 					sites = slices.Delete(sites, index, index+1)
 				}
 				r.putRoute(&next, routes, route, sites)
+				prefixes = append(prefixes, route.Prefix)
 			}
 		})
+		next.changes = next.changes.appendBatch(prefixes)
 		tables.bySegment[segment] = &next
 	}
 	clear(r.pending)
@@ -205,17 +208,20 @@ func (r *RIB) SetConfig(next *config.Config) {
 	current := r.tables.Load()
 	tables := &tableSet{map[mesh.SegmentID]*Table{}, &Table{Config: next, routes: current.empty.routes}}
 	for segment, table := range current.bySegment {
-		tables.bySegment[segment] = &Table{next, table.routes, table.learnedServices}
+		tables.bySegment[segment] = &Table{next, table.routes, table.learnedServices, table.changes}
 	}
 	before, after := current.getTable(mesh.DefaultSegment), tables.getTable(mesh.DefaultSegment)
 	after.learnedServices = after.learnedServices.Clone()
+	var prefixes []netip.Prefix
 	after.routes = after.routes.Update(func(routes routetrie.Transaction) {
 		for _, change := range next.ListRouteChanges(previous) {
 			route := Route{change.Prefix, mesh.DefaultSegment}
 			destination, _ := before.routes.Get(route.Prefix)
 			r.putRoute(after, routes, route, r.listAnnouncingSites(before, route, destination))
+			prefixes = append(prefixes, route.Prefix)
 		}
 	})
+	after.changes = after.changes.appendBatch(prefixes)
 	r.tables.Store(tables)
 }
 

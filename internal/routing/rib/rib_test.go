@@ -69,6 +69,37 @@ func (m *routeModel) checkTable(t *rapid.T, segment mesh.SegmentID, table *rib.T
 	}
 }
 
+func checkChanges(t *rapid.T, previous, next *rib.Table) {
+	changes := slices.Collect(next.IterateChanges(previous))
+	for _, text := range testPrefixes {
+		prefix := netip.MustParsePrefix(text)
+		before, _ := previous.GetRoute(prefix)
+		after, _ := next.GetRoute(prefix)
+		if !slices.Equal(previous.ListDestinationSites(before), next.ListDestinationSites(after)) && !slices.Contains(changes, prefix) {
+			t.Fatalf("the changes %v lack %v", changes, prefix)
+		}
+	}
+}
+
+func TestChangesOfALargeTableListOnlyTheirPrefixes(t *testing.T) {
+	routes := rib.New(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16"))
+	var announced []rib.Route
+	for index := range 10_000 {
+		announced = append(announced, rib.Route{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 64, byte(index >> 8), byte(index)}), 32)})
+	}
+	var tables []*rib.Table
+	for withdrawnCount := range 100 {
+		routes.SetAnnouncement(6, rib.NewSet(announced[withdrawnCount:]))
+		routes.Commit()
+		tables = append(tables, routes.Table(mesh.DefaultSegment))
+	}
+	for index, previous := range tables {
+		if changeCount := len(slices.Collect(tables[99].IterateChanges(previous))); changeCount != 99-index {
+			t.Errorf("%d changes since table %d, expected %d", changeCount, index, 99-index)
+		}
+	}
+}
+
 func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 8),
 		"update site site-6 route_preference=1 permitted_prefixes=10.64.0.0/16,fd00::/16;"+
@@ -80,6 +111,7 @@ func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 	}))
 	rapid.Check(t, func(r *rapid.T) {
 		actual, model := rib.New(base), routeModel{base, map[mesh.SiteID][]rib.Route{}}
+		earlierTables := []*rib.Table{actual.Table(mesh.DefaultSegment)}
 		r.Repeat(map[string]func(*rapid.T){
 			"announce": func(r *rapid.T) {
 				for _, site := range rapid.SliceOfN(sites, 1, 3).Draw(r, "sites") {
@@ -108,6 +140,8 @@ func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 				for _, segment := range []mesh.SegmentID{0, 1, 300} {
 					model.checkTable(r, segment, actual.Table(segment))
 				}
+				earlierTables = append(earlierTables, actual.Table(mesh.DefaultSegment))
+				checkChanges(r, rapid.SampledFrom(earlierTables).Draw(r, "earlier table"), actual.Table(mesh.DefaultSegment))
 			},
 		})
 	})

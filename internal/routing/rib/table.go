@@ -18,6 +18,7 @@ type Table struct {
 	*config.Config
 	routes          routetrie.Trie
 	learnedServices config.ImplicitServices
+	changes         changeLog
 }
 
 // NewStaticTable returns the table of the default segment without learned routes.
@@ -55,10 +56,15 @@ func (t *Table) FindRoute(address netip.Addr) (prefix netip.Prefix, destination 
 // Only then may it send from that address, or receive packets for it.
 func (t *Table) OwnsAddress(site mesh.SiteID, address netip.Addr) bool {
 	destination, ok := t.LookupDestination(address)
+	return ok && t.HasDestinationSite(destination, site)
+}
+
+// HasDestinationSite reports whether site is among the sites of destination, which must be that of a route of t.
+func (t *Table) HasDestinationSite(destination mesh.Destination, site mesh.SiteID) bool {
 	if destination.Service != 0 {
 		return slices.Contains(t.Service(destination.Service).Sites, site)
 	}
-	return ok && destination.Site == site
+	return destination.Site == site
 }
 
 // Service returns the service with id, which may be implicit, or nil.

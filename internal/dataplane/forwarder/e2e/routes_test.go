@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // Both data centers, sites 1 and 2, reach these addresses through their LAN hosts.
@@ -155,9 +153,5 @@ func TestSiteWithSummaryReachesLearnedPrefix(t *testing.T) {
 	m.waitForPing(m.client.host, stableIPv4)
 	m.submitEdit(m.server, "site set site-6 prefixes=10.0.6.0/24,10.64.0.0/12 --allow all")
 	m.waitForOutput(m.client, "routes "+stableIPv4, "10.64.2.0/24 site-1 learned 200 - 10.64.0.0/12 site-6 static")
-	var violation error
-	if !m.client.host.tryScript("ping -n -c 3 -i 0.5 -W 1 %s", stableIPv4) {
-		violation = errors.New("the site's own shorter prefix hides the learned one")
-	}
-	knownbug.ExpectFailure(t, 760, violation)
+	m.waitForPing(m.client.host, stableIPv4)
 }
