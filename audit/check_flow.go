@@ -80,6 +80,11 @@ func (a auditor) checkFlow(f *flowHistory) {
 		a.expect(checkFlowRetention, event.Kind == eventCloseSent, f.owner, event.Time, func() string { return a.formatEvent(event) })
 	}
 	for index, event := range f.ownerEvents {
+		if event.Kind == eventIDLost && index > 0 {
+			a.expect(checkFlowRetention, a.hasRebooted(f.owner, interval{f.ownerEvents[index-1].Time, event.Time}), f.owner, event.Time, func() string {
+				return "a restart without a reboot lost the ID after " + a.formatEvent(f.ownerEvents[index-1])
+			})
+		}
 		if event.Path.isZero() || event.Kind == eventClosed {
 			continue
 		}
@@ -212,6 +217,9 @@ func (a auditor) checkDwell(name check, f *flowHistory, moves []*flowEvent, mayF
 // checkBinding checks that the peer mirrors decision whenever its path has been usable for 1 s plus a round trip.
 func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interval) {
 	expectedPath := decision.Path.reverse()
+	isMirror := func(e *flowEvent) bool {
+		return e.Kind != eventUnbound && e.mirrorsPaths(decision) && e.Version == decision.Version && e.IsSecondPathPaused == decision.IsSecondPathPaused
+	}
 	var binding *flowEvent
 	a.expectNever(checkSymmetry, f.owner, interval{
 		tenure.Start + maxBindingDelay + maxTunnelRoundTrip, tenure.End,
@@ -220,15 +228,15 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 		if binding != nil && (binding.Kind == eventUnbound || a.Sites[expectedPath.Local.Site].getSession(binding.ReceiveTime).End < t) {
 			binding = nil
 		}
-		if binding != nil && binding.mirrorsPaths(decision) && binding.Version == decision.Version &&
-			binding.IsSecondPathPaused == decision.IsSecondPathPaused {
+		if binding != nil && isMirror(binding) {
 			return false
 		}
 		_, roundTrip := a.getNetwork(interval{tenure.Start, t}).getWorstQuality(decision.Path)
 		n := a.getNetwork(lookBack(t, a.getSetupTime(decision)+maxBindingDelay+roundTrip))
 		delivery, _ := n.getWorstQuality(decision.Path)
-		// The peer stores a move before its owner makes it, so the ends have differed only since the peer's last change.
-		hasDifferedThroughout := tenure.contains(n.period) && (binding == nil || binding.Time <= n.period.Start)
+		// The owner moves first, so a change at the peer restarts the count only if it has ended an agreement.
+		wasMirrored := slices.ContainsFunc(f.peerEvents, func(e *flowEvent) bool { return e.Time <= t && isMirror(e) })
+		hasDifferedThroughout := tenure.contains(n.period) && (binding == nil || !wasMirrored || binding.Time <= n.period.Start)
 		return hasDifferedThroughout && delivery >= minUsableDelivery && roundTrip <= maxDeliveryRoundTrip && n.isRunning(int32(f.owner))
 	}, func() string {
 		return fmt.Sprintf("%s at %.3f s; the peer has %s",

@@ -89,6 +89,7 @@ var (
 	failMPLS = fault{Action: actionFail, Target: targetUplinks, Carrier: "mpls"}
 	failAll  = fault{Action: actionFail, Target: targetUplinks}
 	split    = fault{Action: actionPartition, Target: targetSide, Direction: "out"}
+	reboot   = fault{Action: actionKill, Target: targetSites, Reboot: true}
 	loseDisk = fault{Action: actionKill, Target: targetSites, Disk: "old"}
 )
 
@@ -129,6 +130,19 @@ var ruleCases = map[string]ruleCase{
 		b.addEvent(5, eventDecided, mplsPath, 1)
 		b.addEvent(10, eventMoved, ispPath, 1)
 		b.addEvent(seconds, eventRestored, mplsPath, 1)
+	}},
+	"move that a reboot undoes": {checkOwnerDwell, 60, 10.5, func(b recordBuilder, bindingSeconds float64) {
+		b.addFault(11, 12, branchIndex, reboot)
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addBinding(5, mplsPath)
+		b.addEvent(10, eventMoved, ispPath, 1)
+		b.addBinding(bindingSeconds, ispPath)
+		b.addEvent(20, eventDecided, mplsPath, 1).Request.IsReopening = true
+	}},
+	"flow ID that a restart loses": {checkFlowRetention, 1, 0, func(b recordBuilder, rebootCount float64) {
+		b.addFault(11, 12, branchIndex, fault{Action: actionKill, Target: targetSites, Reboot: rebootCount > 0})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(13, eventIDLost, path{}, 0)
 	}},
 	"move from a path that is only slow": {checkOwnerDwell, 20, 30, func(b recordBuilder, seconds float64) {
 		b.addFault(15, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "isp-a", Delay: 2 * time.Second})
@@ -201,7 +215,7 @@ var ruleCases = map[string]ruleCase{
 	}},
 	"flow that is new again, on a dead path": {checkFailedLink, 18, 16, func(b recordBuilder, failureSeconds float64) {
 		b.addFault(failureSeconds, 50, branchIndex, failMPLS)
-		b.addFault(12, 13, farIndex, fault{Action: actionKill, Target: targetSites})
+		b.addFault(12, 13, branchIndex, reboot)
 		b.addEvent(5, eventDecided, mplsPath, 1)
 		b.addBinding(5, mplsPath)
 		b.addEvent(10, eventMoved, farPath, 1)

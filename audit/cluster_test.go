@@ -179,6 +179,10 @@ func (c *cluster) openFlow(source, policy, destination string, timeout time.Dura
 	defer cancel()
 	isCritical := slices.Contains(criticalPolicies, policy)
 	request := openRequest{Time: readClock(), IsCritical: isCritical, Destination: c.findSite(destination)}
+	flows := c.flowClients[sourceIndex]
+	flows.mutex.Lock()
+	flow := flows.assignTuple(&clientFlow{message: message, request: request, closeTime: neverHealed})
+	flows.mutex.Unlock()
 	response, err := c.clients[sourceIndex].Flows.OpenFlow(ctx, message)
 	if err != nil {
 		if readClock() < request.Time+timeout-timingTolerance {
@@ -189,11 +193,9 @@ func (c *cluster) openFlow(source, policy, destination string, timeout time.Dura
 	event := decodeEvent(sourceIndex, readClock(), &pathmeshv1.FlowEvent{
 		Kind: eventDecided, Flow: response.Flow, BoottimeNs: response.Flow.GetDecision().GetBoottimeNs(),
 	})
-	event.Request = request
-	flows := c.flowClients[sourceIndex]
 	flows.mutex.Lock()
 	defer flows.mutex.Unlock()
-	flows.closeTimes[event.ID] = neverHealed
+	flows.applyDecision(flow, &event, response.Flow.GetId())
 	flows.appendEvent(event)
 	return &event
 }

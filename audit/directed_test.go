@@ -97,12 +97,14 @@ func TestCrashDoesNotUndoMove(t *testing.T) {
 		kill := kills[slices.Index(decisions, decision)]
 		kill.Action, kill.Target, kill.Sites = actionKill, targetSites, sites
 		c.heal(c.inject(kill), failure)
-		// A stream that connects after the restoration reports the flow as existing.
-		if restored := c.waitForEvent(decision, eventRestored, eventExisting); restored != nil && restored.Path != move.Path {
+		// A stream that connects after the restoration reports the flow as existing. After a reboot, the
+		// client opens the tuple again, and the dwell checks permit the earlier path only if the peer never left it.
+		restored := c.waitForEvent(move, eventRestored, eventExisting, eventDecided)
+		if restored != nil && restored.Path != move.Path && !kill.isReboot() {
 			t.Errorf("%s, after %s", c.record.formatEvent(restored), c.record.formatEvent(move))
 		}
 	})
-	c.expectChecksHold(checkOwnerDwell, checkPeerDwell)
+	c.expectChecksHold(checkOwnerDwell, checkPeerDwell, checkFlowRetention)
 }
 
 // The gateways are isolated for long enough to take the default path, mpls, unchecked. Then only their other uplink is repaired.

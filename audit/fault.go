@@ -44,6 +44,9 @@ type fault struct {
 	id           int      // in the lab
 }
 
+// isReboot reports whether f is a kill that clears the runtime directory.
+func (f *fault) isReboot() bool { return f.Action == actionKill && (f.Reboot || f.Disk != "") }
+
 func (f *fault) formatSelector(sites []*site) string {
 	var fields []string
 	switch f.Target {

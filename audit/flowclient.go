@@ -32,9 +32,15 @@ const (
 	eventSecondPathChanged = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_SECOND_PATH_CHANGED
 	// eventCloseSent records the client's own close command, which a stream does not report.
 	eventCloseSent = pathmeshv1.FlowEventKind(-1)
+	// eventIDLost records that a new process refused the client's claim of a flow.
+	eventIDLost = pathmeshv1.FlowEventKind(-2)
 )
 
-type pendingOpen struct {
+// clientFlow is a flow that the client has requested and not closed.
+type clientFlow struct {
+	number    uint64
+	gatewayID uint64 // 0 while the flow waits for a decision
+	message   *pathmeshv1.OpenFlowRequest
 	request   openRequest
 	closeTime time.Duration
 }
@@ -47,15 +53,16 @@ type flowClient struct {
 	mutex         sync.Mutex // guards the fields below
 	site          *site
 	lastRequestID uint64
-	opens         map[uint64]pendingOpen   // by request ID
-	heartbeats    map[uint64]time.Duration // send time by request ID
-	closeTimes    map[uint64]time.Duration // by flow ID
-	restoredIDs   []uint64                 // flows that the stream does not hold yet
-	eventChunks   [][]flowEvent            // the events before site.Events, until run returns
+	lastNumber    uint64
+	flows         map[uint64]*clientFlow    // by number; those that have had a path
+	opens, claims map[uint64]*clientFlow    // by request ID
+	heartbeats    map[uint64]time.Duration  // send time by request ID
+	commands      []*pathmeshv1.FlowCommand // for the next batch
+	eventChunks   [][]flowEvent             // the events before site.Events, until run returns
 }
 
 func newFlowClient(gateway *client.Client, w *workload) *flowClient {
-	return &flowClient{gateway: gateway, workload: w, site: w.sites[w.siteIndex], closeTimes: map[uint64]time.Duration{}}
+	return &flowClient{gateway: gateway, workload: w, site: w.sites[w.siteIndex], flows: map[uint64]*clientFlow{}}
 }
 
 // run connects after delay, and again after every restart of the gateway, until ctx ends.
@@ -83,7 +90,8 @@ func (c *flowClient) runSession(ctx context.Context) {
 		return
 	}
 	c.mutex.Lock()
-	c.opens, c.heartbeats = map[uint64]pendingOpen{}, map[uint64]time.Duration{}
+	c.opens, c.claims, c.heartbeats, c.commands = map[uint64]*clientFlow{}, map[uint64]*clientFlow{}, map[uint64]time.Duration{}, nil
+	c.claimFlows()
 	c.site.Sessions = append(c.site.Sessions, lookBack(readClock(), 0))
 	c.mutex.Unlock()
 	sender.Go(func() {
@@ -96,30 +104,57 @@ func (c *flowClient) runSession(ctx context.Context) {
 	}
 }
 
-func (c *flowClient) buildBatch() []*pathmeshv1.FlowCommand {
+// claimFlows attaches the flows of earlier processes to a new stream. The answer shows whether an ID has survived.
+func (c *flowClient) claimFlows() {
+	for _, flow := range c.flows {
+		if flow.message == nil { // It is about to be closed.
+			continue
+		} else if flow.gatewayID == 0 {
+			c.queueOpen(flow)
+			continue
+		}
+		c.lastRequestID++
+		c.claims[c.lastRequestID] = flow
+		c.commands = append(c.commands, client.NewSetRateCommand(c.lastRequestID, flow.gatewayID, flowRateBps))
+	}
+}
+
+func (c *flowClient) queueOpen(flow *clientFlow) {
+	c.lastRequestID++
+	c.opens[c.lastRequestID] = flow
+	c.commands = append(c.commands, client.NewOpenCommand(c.lastRequestID, flow.message))
+}
+
+// assignTuple gives flow the next number, and the tuple that carries it to both ends.
+func (c *flowClient) assignTuple(flow *clientFlow) *clientFlow {
+	c.lastNumber++
+	flow.number, flow.message.Tuple = c.lastNumber, encodeTuple(c.workload.siteIndex, c.lastNumber)
+	return flow
+}
+
+func (c *flowClient) buildBatch() (commands []*pathmeshv1.FlowCommand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := readClock()
 	c.lastRequestID++
 	c.heartbeats[c.lastRequestID] = now
-	commands := []*pathmeshv1.FlowCommand{client.NewCloseCommand(c.lastRequestID, absentFlowID)}
-	for _, id := range c.restoredIDs {
-		commands = append(commands, client.NewSetRateCommand(0, id, flowRateBps))
-	}
-	c.restoredIDs = nil
-	for id, closeTime := range c.closeTimes {
-		if closeTime <= now {
-			commands = append(commands, client.NewCloseCommand(0, id))
-			c.appendEvent(flowEvent{Kind: eventCloseSent, ID: id, Time: now, ReceiveTime: now})
-			delete(c.closeTimes, id)
+	c.commands = slices.Insert(c.commands, 0, client.NewCloseCommand(c.lastRequestID, absentFlowID))
+	for _, flow := range c.flows {
+		if flow.closeTime <= now && flow.gatewayID != 0 {
+			c.commands = append(c.commands, client.NewCloseCommand(0, flow.gatewayID))
+			c.appendEvent(flowEvent{Kind: eventCloseSent, ID: flow.number, Time: now, ReceiveTime: now})
+			delete(c.flows, flow.number)
 		}
 	}
 	for range c.workload.drawFlowCount(now) {
-		message, open := c.workload.drawFlow(now)
-		c.lastRequestID++
-		c.opens[c.lastRequestID] = open
-		commands = append(commands, client.NewOpenCommand(c.lastRequestID, message))
+		c.queueOpen(c.assignTuple(c.workload.drawFlow(now)))
 	}
+	for _, command := range c.commands {
+		if flow := c.opens[command.RequestId]; flow != nil {
+			flow.request.Time = now
+		}
+	}
+	commands, c.commands = c.commands, nil
 	return commands
 }
 
@@ -133,6 +168,11 @@ func (c *flowClient) recordResponse(response *pathmeshv1.StreamFlowsResponse) {
 			c.site.Stalls = append(c.site.Stalls, interval{sendTime - batchInterval, now})
 		}
 		delete(c.heartbeats, failure.RequestId)
+		if flow := c.claims[failure.RequestId]; flow != nil && c.flows[flow.number] == flow {
+			c.appendEvent(flowEvent{Kind: eventIDLost, ID: flow.number, Time: now, ReceiveTime: now})
+			flow.gatewayID, flow.request.IsReopening = 0, true
+			c.queueOpen(flow)
+		}
 	}
 	for _, version := range response.Versions {
 		c.site.Versions = append(c.site.Versions, appliedVersion{time.Duration(version.BoottimeNs), version.Version, string(version.Digest)})
@@ -145,7 +185,7 @@ func (c *flowClient) recordResponse(response *pathmeshv1.StreamFlowsResponse) {
 func decodeEvent(siteIndex int, now time.Duration, message *pathmeshv1.FlowEvent) flowEvent {
 	decision := message.Flow.GetDecision()
 	return flowEvent{
-		Kind: message.Kind, ID: message.Flow.GetId(), IsInbound: message.Flow.GetInbound(), IsProvisional: decision.GetProvisional(),
+		Kind: message.Kind, ID: decodeTuple(message.Flow.GetTuple()), IsInbound: message.Flow.GetInbound(), IsProvisional: decision.GetProvisional(),
 		Time: time.Duration(message.BoottimeNs), ReceiveTime: now,
 		Path: decodePath(siteIndex, decision.GetPath()), PreviousPath: decodePath(siteIndex, message.PreviousPath),
 		Version: decision.GetVersion(), Reason: parseReason(cmp.Or(message.CloseCause, decision.GetReason())),
@@ -158,17 +198,23 @@ func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEven
 	event := decodeEvent(c.workload.siteIndex, now, message)
 	switch {
 	case event.Kind == eventDecided:
-		open := c.opens[message.RequestId]
-		delete(c.opens, message.RequestId)
-		event.Request = open.request
-		if !event.Path.isZero() {
-			c.closeTimes[event.ID] = open.closeTime
+		if flow := c.opens[message.RequestId]; flow != nil {
+			delete(c.opens, message.RequestId)
+			c.applyDecision(flow, &event, message.Flow.GetId())
 		}
 	case event.Kind == eventRestored, event.Kind == eventExisting && !event.IsInbound && !event.Path.isZero():
-		c.restoredIDs = append(c.restoredIDs, event.ID)
-		c.closeTimes[event.ID] = max(c.closeTimes[event.ID], now) // The close command may have been lost with the process.
+		if c.flows[event.ID] == nil { // The decision or the close command was lost with the process.
+			c.flows[event.ID] = &clientFlow{number: event.ID, gatewayID: message.Flow.GetId(), closeTime: now}
+		}
 	}
 	c.appendEvent(event)
+}
+
+func (c *flowClient) applyDecision(flow *clientFlow, decision *flowEvent, gatewayID uint64) {
+	decision.ID, decision.Request, flow.gatewayID, c.flows[flow.number] = flow.number, flow.request, gatewayID, flow
+	if decision.Path.isZero() {
+		delete(c.flows, flow.number)
+	}
 }
 
 func (c *flowClient) appendEvent(event flowEvent) {

@@ -50,7 +50,7 @@ type uplink struct{ Carrier, Transport string }
 // flowEvent is an event of a flow stream. It has no pointer, so that the garbage collector does not scan the gigabytes of a soak.
 type flowEvent struct {
 	Kind                     pathmeshv1.FlowEventKind
-	ID                       uint64
+	ID                       uint64 // the number in the flow's tuple, which outlasts a reboot
 	IsInbound, IsProvisional bool
 	Time, ReceiveTime        time.Duration
 	Path, PreviousPath       path
@@ -87,7 +87,8 @@ func (r reason) String() string { return reasonNames[r] }
 type openRequest struct {
 	Time        time.Duration
 	IsCritical  bool
-	Destination int // a site index; for a service, one of its sites
+	IsReopening bool // the gateway had forgotten the flow's ID
+	Destination int  // a site index; for a service, one of its sites
 }
 
 type appliedVersion struct {

@@ -58,7 +58,7 @@ func (w *workload) drawFlowCount(now time.Duration) int {
 	return int(rampFactor*w.flowsPerSecond*batchInterval.Seconds() + w.random.Float64())
 }
 
-func (w *workload) drawFlow(now time.Duration) (*pathmeshv1.OpenFlowRequest, pendingOpen) {
+func (w *workload) drawFlow(now time.Duration) *clientFlow {
 	message := &pathmeshv1.OpenFlowRequest{RateBps: flowRateBps}
 	destination, meanLifetime := drawElement(w.random, w.peers...), 40*time.Second
 	switch percentile := w.random.Float64() * 100; {
@@ -81,7 +81,6 @@ func (w *workload) drawFlow(now time.Duration) (*pathmeshv1.OpenFlowRequest, pen
 		destination = slices.IndexFunc(w.sites, func(s *site) bool { return s.Name == commonServiceSite })
 	}
 	closeTime := min(now+time.Duration(w.random.ExpFloat64()*float64(meanLifetime)), w.load.End)
-	return message, pendingOpen{
-		openRequest{Time: now, IsCritical: slices.Contains(criticalPolicies, message.Policy), Destination: destination}, closeTime,
-	}
+	request := openRequest{IsCritical: slices.Contains(criticalPolicies, message.Policy), Destination: destination}
+	return &clientFlow{message: message, request: request, closeTime: closeTime}
 }

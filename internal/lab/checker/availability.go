@@ -18,13 +18,27 @@ const (
 )
 
 // checkAvailability checks that the request for flow neither waited nor was refused while a permitted path delivered.
-// A gateway that places no flow keeps every other promise.
+// A gateway that places no flow keeps every other promise. After a reboot, the client's request for the same tuple is checked too.
 func (c *checker) checkAvailability(flow *flowLog) {
-	c.countCheck(&c.Availability, flow.RequestTime)
-	wait := history.Interval{Start: flow.RequestTime, End: c.model.History.Scenario.EndTime()}
-	index := slices.IndexFunc(flow.Events, func(event history.SiteFlowEvent) bool { return event.Site == flow.Source })
-	if index >= 0 {
-		reply := flow.Events[index]
+	c.checkRequest(flow, flow.Events, history.Interval{Start: flow.RequestTime, End: c.model.History.Scenario.EndTime()})
+	for index, event := range flow.Events {
+		if event.Site != flow.Source || event.Kind != history.FlowRemoved {
+			continue
+		}
+		wait, laterEvents := history.Interval{Start: c.findRebootTime(flow.Source, event.Time), End: flow.Lifetime.End}, flow.Events[index+1:]
+		if !wait.IsEmpty() && !slices.ContainsFunc(laterEvents, func(later history.SiteFlowEvent) bool {
+			return later.Site == flow.Source && later.Time < wait.Start
+		}) {
+			c.checkRequest(flow, laterEvents, wait)
+		}
+	}
+}
+
+// checkRequest checks the request at wait.Start. Its reply is the source's first among events.
+func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wait history.Interval) {
+	c.countCheck(&c.Availability, wait.Start)
+	if index := slices.IndexFunc(events, func(event history.SiteFlowEvent) bool { return event.Site == flow.Source }); index >= 0 {
+		reply := events[index]
 		wait.End = min(wait.End, c.getEarliestTime(flow.Source, reply.Time))
 		if reply.Kind == history.FlowRefused && c.checkRefusal(flow, reply) {
 			return

@@ -37,7 +37,7 @@ func (c *checker) checkPathStart(flow *flowLog, decision pathEvent, path mesh.Pa
 	}
 	detail := fmt.Sprintf("%s with reason %v on [%s], which has delivered no round trip since %v",
 		decision.Kind, decision.Reason, c.model.FormatPath(flow.Source, path), max(onset, 0))
-	if decision.Kind != history.FlowPlaced || path != decision.To {
+	if decision.Kind != history.FlowPlaced && !decision.isReopening || path != decision.To {
 		c.addFlowViolation(&c.FailedLink, decision.Time, flow.Source, flow, detail)
 		return
 	}

@@ -2,8 +2,10 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -12,6 +14,8 @@ type pathEvent struct {
 	history.PathChange
 	// isDecision means that the source chose the paths: it placed or moved the flow, or restored it on paths that its peer was not using.
 	isDecision bool
+	// isReopening means that the source had rebooted, so that its client opened the flow's tuple again.
+	isReopening bool
 }
 
 // isChange reports whether the event adds or replaces a path. Dropping, pausing and resuming one are no changes.
@@ -41,6 +45,10 @@ func (c *checker) classifyEvents(flow *history.FlowLog) *flowLog {
 func (c *checker) classifyRestoration(flow *flowLog, index int) {
 	restoration := &flow.pathEvents[index]
 	previous, hasPrevious := findLastEvent(flow.pathEvents[:index], func(event pathEvent) bool { return event.Site == flow.Source })
+	if !hasPrevious {
+		previous = *restoration
+	}
+	restoration.isReopening = c.hadRebooted(flow.Source, previous.Time, restoration.Time)
 	hasRestoredPaths := func(binding pathEvent) bool {
 		return !history.PathChange{From: binding.To, FromSecond: binding.ToSecond, To: restoration.To, ToSecond: restoration.ToSecond}.AddsPath()
 	}
@@ -51,28 +59,30 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 			(event.Time < earliestTime || hasRestoredPaths(event))
 	}
 	binding, isBound := findLastEvent(flow.pathEvents, isAtPeer)
-	if !isBound || !hasRestoredPaths(binding) {
-		return
-	}
+	isOnPeerPaths := isBound && hasRestoredPaths(binding)
 	peerMove, _ := findLastEvent(flow.pathEvents, func(event pathEvent) bool {
 		return isAtPeer(event) && (event.AddsPath() || previous.To.Site != event.Site)
 	})
+	isSameSite, lastAddition := previous.To.Site == restoration.To.Site, flow.findLastAddition(index)
+	mayBeBound, mayBeUnbound := c.findBindingStates(flow, previous.To.Site, restoration.SiteFlowEvent)
 	switch {
+	case restoration.isReopening && mayBeUnbound: // The flow is new again. Its first path is no change, but a decision.
+		restoration.From, restoration.FromSecond = mesh.Path{}, mesh.Path{}
+		if !mayBeBound || !isOnPeerPaths || !isSameSite {
+			return
+		}
+	case !isOnPeerPaths:
+		return
 	case !hasPrevious:
 	case restoration.AddsPath() && c.isUnreportedMove(flow, index, peerMove):
 		retimed := *restoration.FlowEvent
 		retimed.Time = min(peerMove.Time, retimed.Time)
 		restoration.FlowEvent = &retimed
-	case previous.To.Site == restoration.To.Site:
-		// A return to an earlier path is a change, unless a lost disk has left the source nothing but its peer's paths.
-		if c.hadLostDisk(flow.Source, history.NewClosedInterval(flow.findLastAddition(index).Time, restoration.Time)) {
-			restoration.From, restoration.FromSecond = restoration.To, restoration.ToSecond
-		}
-	case c.isNewAgain(flow, index, previous):
-		restoration.From, restoration.FromSecond = mesh.Path{}, mesh.Path{}
-		return // A new flow's first path is no change, but a decision.
-	default:
+	case !isSameSite:
 		return // The binding is an obsolete one, at a site that the flow has left.
+	case c.hadRebooted(flow.Source, lastAddition.Time, restoration.Time):
+		// A return to an earlier path is a change, but a move that did not reach the peer before a reboot did not happen.
+		restoration.From, restoration.FromSecond = restoration.To, restoration.ToSecond
 	}
 	restoration.isDecision = false
 }
@@ -85,22 +95,35 @@ func (c *checker) isUnreportedMove(flow *flowLog, index int, peerMove pathEvent)
 	return !isLateFirstBinding && fromLast.AddsPath() && peerMove.Time > c.getEffectWindow(flow, last.SiteFlowEvent).Start
 }
 
-// isNewAgain reports whether the peer of the source's previous event restarted too, before the restoration at index.
-// The source's journal holds a flow only until that peer has its last move, and is lost with the disk.
-func (c *checker) isNewAgain(flow *flowLog, index int, previous pathEvent) bool {
-	period := history.NewClosedInterval(previous.Time, flow.pathEvents[index].Time)
-	if binding, found := findLastEvent(flow.pathEvents[:index], func(event pathEvent) bool { return event.Site == previous.To.Site }); found {
-		isMoveJournaled := previous.isChange() && binding.To != previous.To && binding.Time < previous.Time
-		if isMoveJournaled && !c.hadLostDisk(flow.Source, period) {
-			return false
+// findBindingStates reports whether site may have held a binding of flow when restoration took effect, and whether it may have held none.
+func (c *checker) findBindingStates(flow *flowLog, site mesh.SiteID, restoration history.SiteFlowEvent) (mayBeBound, mayBeUnbound bool) {
+	earliestTime, mayBeUnbound := c.getEffectWindow(flow, restoration).Start, true
+	for _, event := range flow.Events {
+		switch {
+		case event.Site != site:
+		case event.Time < earliestTime:
+			mayBeBound, mayBeUnbound = event.HasPath(), !event.HasPath()
+		case !event.HasPath() && c.getEffectWindow(flow, event).Start < restoration.Time:
+			mayBeUnbound = true
 		}
-		period.Start = binding.Time
 	}
-	return c.model.WasStopped(previous.To.Site, period)
+	return mayBeBound, mayBeUnbound
 }
 
-func (c *checker) hadLostDisk(site mesh.SiteID, interval history.Interval) bool {
-	return slices.ContainsFunc(c.model.ListLostDisks(site), interval.Overlaps)
+// findRebootTime returns the first end, after startTime, of a kill that reboots site, or scenario.Forever.
+func (c *checker) findRebootTime(site mesh.SiteID, startTime time.Duration) time.Duration {
+	rebootTime := scenario.Forever
+	for index := range c.model.Activations {
+		if kill := &c.model.Activations[index]; kill.Event.Reboot && kill.End > startTime && slices.Contains(kill.Event.Sites, site) {
+			rebootTime = min(rebootTime, kill.End)
+		}
+	}
+	return rebootTime
+}
+
+// hadRebooted reports whether a kill of site with a reboot ended between startTime and endTime.
+func (c *checker) hadRebooted(site mesh.SiteID, startTime, endTime time.Duration) bool {
+	return c.findRebootTime(site, startTime) <= endTime+c.model.History.Run.ClockUncertainty
 }
 
 // findLastAddition returns the source's last event before f.pathEvents[index] that added a path.

@@ -10,6 +10,7 @@ import (
 
 const (
 	crashSource    = "{at: 11s, for: 9s, action: kill, sites: {name: east-1}}"
+	rebootSource   = "{at: 11s, for: 9s, action: kill, sites: {name: east-1}, reboot: true}"
 	loseSourceDisk = "{at: 11s, for: 9s, action: kill, sites: {name: east-1}, disk: empty}"
 )
 
@@ -56,14 +57,19 @@ func TestMoveThatOnlyPeerAppliedCountsFromThen(t *testing.T) {
 	})
 }
 
-func TestCrashMayUndoMoveOnlyWithLostDisk(t *testing.T) {
+func TestOnlyRebootMayUndoMove(t *testing.T) {
 	undoMove := func(b *fixture.Builder) {
 		flow := b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).Move(10.99, fixture.ISPPath, mesh.ReasonLowerCost)
 		restoreFlow(flow, fixture.MPLSPath, mesh.ReasonWithinSLA)
 	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
-		"intact disk": {[]string{crashSource}, undoMove, "after its previous change"},
-		"lost disk":   {[]string{loseSourceDisk}, undoMove, ""},
+		"crash":  {[]string{crashSource}, undoMove, "after its previous change"},
+		"reboot": {[]string{rebootSource}, undoMove, ""},
+		"reboot after the peer got the move": {[]string{rebootSource}, func(b *fixture.Builder) {
+			flow := b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).Move(10.9, fixture.ISPPath, mesh.ReasonLowerCost)
+			restoreFlow(flow.Bind(10.95, fixture.ISPPath), fixture.MPLSPath, mesh.ReasonWithinSLA)
+		}, "after its previous change"},
+		"lost disk": {[]string{loseSourceDisk}, undoMove, ""},
 		"drop undone after 30 s": {[]string{"{at: 40s, for: 1s, action: kill, sites: {name: east-1}}"}, func(b *fixture.Builder) {
 			b.OpenFlow(1, 90).PlacePair(1, fixture.ISPPath, noSecond).
 				DecidePair(2, history.FlowSecondPathChanged, fixture.ISPPath, secondMPLS).BindPair(2.1, fixture.ISPPath, secondMPLS).
@@ -85,15 +91,25 @@ func TestFlowIsNewAgainOnlyIfNobodyHoldsIt(t *testing.T) {
 		restartSecondSite = "{at: 12s, for: 1s, action: kill, sites: {name: dc-south}}"
 	)
 	runPromiseCases(t, func(p Promises) Verdict { return p.ServiceAffinity }, map[string]promiseCase{
-		"nobody holds it":   {[]string{cutFirstSite, crashSource, restartSecondSite}, restoreAtFirstSite, ""},
-		"the peer holds it": {[]string{cutFirstSite, loseSourceDisk}, restoreAtFirstSite, "bound from"},
-		"the journal holds it": {[]string{cutFirstSite, crashSource, restartSecondSite}, func(b *fixture.Builder) {
-			flow := leaveFirstSite(b).Move(10.9, mesh.Path{Site: fixture.DCSouth, Local: fixture.ISP, Remote: fixture.ISP}, mesh.ReasonPathFailed)
-			restoreFlow(flow, fixture.MPLSPath, mesh.ReasonWithinSLA)
-		}, "bound from"},
+		"nobody holds it":              {[]string{cutFirstSite, rebootSource, restartSecondSite}, restoreAtFirstSite, ""},
+		"the peer holds it":            {[]string{cutFirstSite, loseSourceDisk}, restoreAtFirstSite, "bound from"},
+		"the source's memory holds it": {[]string{cutFirstSite, crashSource, restartSecondSite}, restoreAtFirstSite, "bound from"},
 	})
 	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
 		"a new flow is a decision": {[]string{cutFirstSite, loseSourceDisk, restartSecondSite}, restoreAtFirstSite, "had lost its disk"},
+	})
+}
+
+func TestReopenedFlowNeedsDecision(t *testing.T) {
+	reopenAt := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).AddEvent(fixture.EastBranch, 11, history.FlowEvent{Kind: history.FlowRemoved}).
+				AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowBound, Path: fixture.MPLSPath, Reason: mesh.ReasonWithinSLA})
+		}
+	}
+	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
+		"2 s after the reboot":  {[]string{rebootSource}, reopenAt(22), ""},
+		"10 s after the reboot": {[]string{rebootSource}, reopenAt(30), "got no decision"},
 	})
 }
 

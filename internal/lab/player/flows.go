@@ -19,7 +19,8 @@ type flowState uint8
 const (
 	flowPending flowState = iota // waits for its first decision
 	flowPlaced
-	flowLost // was placed when the gateway was killed, and may be restored
+	flowLost      // was placed when the gateway was killed, and may be restored
+	flowReopening // lost its ID in a reboot, and waits for the decision on its tuple
 )
 
 // liveFlow is one attempt at a flow, which the site has requested and not closed.
@@ -53,6 +54,11 @@ func (s *Site) openFlow(now time.Duration, planned traffic.Flow, previous *liveF
 	s.flows[number] = flow
 	heap.Push(&s.flowEnds, flow)
 	s.startPhases(now, flow)
+	s.sendOpenRequest(flow)
+}
+
+func (s *Site) sendOpenRequest(flow *liveFlow) {
+	number, planned := flow.number, &flow.planned
 	s.options.Client.OpenFlow(OpenRequest{
 		Number: number, Tuple: encodeTuple(history.FlowID{Source: s.options.Site, Number: number}, planned.Elastic, planned.Pattern),
 		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate,
@@ -73,6 +79,9 @@ func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 			s.options.Client.CloseFlow(gatewayFlowID)
 		}
 		return
+	}
+	if flow.state == flowReopening && event.Kind == history.FlowPlaced { // The checker determines whether the flow is new again.
+		event.Kind = history.FlowBound
 	}
 	s.options.Recorder.RecordFlowEvent(event)
 	if event.Kind == history.FlowRefused || event.Kind == history.FlowRemoved {
@@ -97,7 +106,7 @@ func (s *Site) endDueFlows(now time.Duration) {
 		flow := s.flowEnds[0]
 		heap.Pop(&s.flowEnds)
 		flow.hasEnded = true
-		if s.flows[flow.number] != nil && flow.state != flowPending {
+		if s.flows[flow.number] != nil && flow.state != flowPending && flow.state != flowReopening {
 			s.closeFlow(flow)
 		}
 	}
@@ -131,13 +140,28 @@ func (s *Site) markFlowsLost(now time.Duration) {
 			flow.state = flowLost
 			s.recordOwnEvent(now, flow, history.FlowRemoved)
 			s.setFlowPaths(flow, mesh.Path{}, mesh.Path{})
+		case flowReopening:
+			if flow.hasEnded {
+				s.deleteFlow(flow)
+			}
 		case flowLost:
 		}
 	}
 }
 
-// reopenLostFlows gives up the restoration of the lost flows. Those that have ended were deleted then.
-func (s *Site) reopenLostFlows(now time.Duration) {
+// ReopenFlows opens the tuples whose flow IDs a reboot has made invalid. It must follow each start of the gateway but the first,
+// once the Client accepts requests.
+func (s *Site) ReopenFlows(hasRebooted bool) {
+	for _, number := range slices.Sorted(maps.Keys(s.flows)) {
+		if flow := s.flows[number]; flow.state == flowReopening || flow.state == flowLost && hasRebooted {
+			flow.state = flowReopening
+			s.sendOpenRequest(flow)
+		}
+	}
+}
+
+// replaceLostFlows gives up the restoration of the lost flows. Those that have ended were deleted then.
+func (s *Site) replaceLostFlows(now time.Duration) {
 	for _, number := range slices.Sorted(maps.Keys(s.flows)) {
 		if flow := s.flows[number]; flow.state == flowLost {
 			s.recordOwnEvent(now, flow, history.FlowAborted)

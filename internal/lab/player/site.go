@@ -92,7 +92,7 @@ func (s *Site) Advance(now time.Duration) {
 	s.phases.Advance(now, s.applyPhase)
 	if s.restoreDeadline <= now {
 		s.restoreDeadline = scenario.Forever
-		s.reopenLostFlows(now)
+		s.replaceLostFlows(now)
 	}
 	s.retryDueFlows(now)
 	for s.generator.NextStart() <= now {

@@ -167,6 +167,26 @@ func TestRestoredFlowIsClaimed(t *testing.T) {
 	f.checkFlowEnded(1, history.FlowPlaced, history.FlowRemoved, history.FlowBound)
 }
 
+func TestFlowIsReopenedWithItsTupleAfterReboot(t *testing.T) {
+	f := newRestartFixture(t)
+	f.site.ReopenFlows(false)
+	if len(f.opens) != 1 {
+		t.Fatalf("%d open requests after a restart of the process, expected 1", len(f.opens))
+	}
+	f.site.ReopenFlows(true)
+	f.site.HandleProcessChange(2500*time.Millisecond, history.ProcessStopped) // The request is lost with the process.
+	f.site.HandleProcessChange(2600*time.Millisecond, history.ProcessRunning)
+	f.site.ReopenFlows(false)
+	f.site.Advance(4 * time.Second)
+	if len(f.opens) != 3 || f.opens[1] != f.opens[0] || f.opens[2] != f.opens[0] {
+		t.Fatalf("open requests %+v, expected three equal ones", f.opens)
+	}
+	f.sendEvent(4*time.Second, history.FlowPlaced, secondPath)
+	f.checkLoad(secondPath)
+	f.site.Advance(testFlowEnd)
+	f.checkFlowEnded(1, history.FlowPlaced, history.FlowRemoved, history.FlowBound)
+}
+
 func TestFlowThatIsRestoredAfterItsRetryIsClosed(t *testing.T) {
 	f := newRestartFixture(t)
 	f.site.Advance(2*time.Second + retryInterval)

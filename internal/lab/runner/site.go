@@ -116,6 +116,9 @@ func (s *site) restartGateway(disk scenario.Disk, reboot bool) {
 	}
 	s.startSession(disk, reboot)
 	s.setProcessState(history.ProcessRunning)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.player.ReopenFlows(reboot)
 }
 
 func (s *site) pauseGateway() error {

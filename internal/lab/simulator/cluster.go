@@ -61,7 +61,11 @@ func (s *simulation) StartGateway(site mesh.SiteID, disk scenario.Disk, reboot b
 	if node.dataPlane != nil {
 		node.dataPlane.SetClockOffset(node.clockOffset)
 	}
-	return node.startProcess()
+	if err := node.startProcess(); err != nil {
+		return err
+	}
+	node.player.ReopenFlows(reboot)
+	return nil
 }
 
 // PauseGateway implements player.Cluster.
