@@ -29,7 +29,8 @@ func addSettingsFlags(command *cobra.Command) *settingsFlags {
 	command.Flags().DurationVar(&flags.tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
 	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", 0,
 		"the `interval` at which gateways probe idle tunnels (default 2.4s with a data plane, 1s without)")
-	command.Flags().Var(&flags.disabledFeatures, "disable", "the `features` to switch off, separated by commas: grants, rate-control, redundancy")
+	command.Flags().Var(&flags.disabledFeatures, "disable",
+		"the `features` to switch off, separated by commas: grants, rate-control, redundancy, standby")
 	command.PreRunE = func(*cobra.Command, []string) error { return flags.checkRanges() }
 	return flags
 }

@@ -22,6 +22,8 @@ type DataCounters struct {
 	// OtherClasses is the part of the counts that arrived, while the path carried critical packets, in traffic classes without any.
 	OtherClasses ClassCounters
 
+	// ArrivalTime is when the latest packet arrived. It is 0 if the data plane does not record that.
+	ArrivalTime Time
 	// ReadTime is when the data plane read the counts. It is 0 if they are current.
 	ReadTime Time
 }

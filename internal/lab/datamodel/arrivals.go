@@ -28,6 +28,7 @@ type inboundStream struct {
 	counters      mesh.DataCounters // without Sent
 	expectedCount int64             // counters.Expected, without wrapping
 	sampleTime    time.Duration     // of the latest delay sample; 0 before the first
+	arrivalTime   time.Duration     // of the latest packet; 0 before the first
 	standing      mesh.TransitFilter
 	// inlineArrivals backs inFlight until it needs more, which saves most paths a cache miss.
 	inlineArrivals [4]arrival
@@ -64,6 +65,7 @@ func (s *inboundStream) countArrivals(now time.Duration, isOtherClass bool) {
 			change.DelaySum += s.counters.LatestTransit
 		}
 	}
+	s.arrivalTime = s.inFlight[arrivedCount-1].time
 	change.Expected = uint32(s.expectedCount) - s.counters.Expected
 	s.counters.AddClass(change, isOtherClass)
 	s.inFlight = s.inFlight[:copy(s.inFlight, s.inFlight[arrivedCount:])]

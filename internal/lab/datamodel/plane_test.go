@@ -40,6 +40,9 @@ type fixture struct {
 	planes       map[mesh.SiteID]*Plane
 	now          time.Duration // of the latest step
 	limitChanges []shaping.LimitChange
+
+	standbyLoad    units.Rate
+	standbyChanges []history.StandbyChange
 }
 
 func newFixture(tb testing.TB) *fixture {
@@ -52,8 +55,10 @@ func newFixture(tb testing.TB) *fixture {
 	for site, clockOffset := range map[mesh.SiteID]time.Duration{east: 0, west: westClockOffset} {
 		f.planes[site] = NewPlane(Options{
 			Site: site, Environment: f.environment, Random: s.NewRandom("test", int(site)), StepInterval: underlay.StepInterval,
-			SendSchedule:  func(schedule Schedule) { f.planes[schedule.Path.Site].ReceiveSchedule(schedule) },
-			OnLimitChange: func(change shaping.LimitChange) { f.limitChanges = append(f.limitChanges, change) },
+			SendSchedule:    func(schedule Schedule) { f.planes[schedule.Path.Site].ReceiveSchedule(schedule) },
+			OnLimitChange:   func(change shaping.LimitChange) { f.limitChanges = append(f.limitChanges, change) },
+			OnStandbyLoad:   func(load shaping.FlowLoad) { f.standbyLoad += load.Rate },
+			OnStandbyChange: func(change history.StandbyChange) { f.standbyChanges = append(f.standbyChanges, change) },
 		}, clockOffset)
 	}
 	return f
@@ -141,7 +146,8 @@ func TestPacketIsCountedOnlyAfterItArrives(t *testing.T) {
 	transitTime := uint32((westClockOffset + 22*time.Millisecond).Microseconds())
 	expected := mesh.DataCounters{Received: 1, Expected: 1, DelayCount: 1, DelaySum: transitTime, LatestTransit: transitTime}
 	expected.StandingTransit = transitTime
-	if _, receiver := f.readCounters(privatePath); receiver != expected {
+	_, receiver := f.readCounters(privatePath)
+	if expected.ArrivalTime = receiver.ArrivalTime; receiver != expected { // TestCountersHaveTheTimeOfTheLastArrival checks that field.
 		t.Errorf("counters %+v after 30 ms, expected %+v", receiver, expected)
 	}
 }

@@ -44,6 +44,7 @@ type Model struct {
 	initialPolicies *policy.Set
 	elasticBackoffs map[underlay.LinkID]*timeline[float64]
 	throttles       map[history.TrafficClass]*timeline[history.Withheld]
+	standbyPeriods  map[history.FlowID][]StandbyPeriod
 
 	// These are set only by WithDisturbances.
 	undisturbed          *Model
@@ -83,6 +84,7 @@ func NewModel(h *history.History) (*Model, error) {
 	m.expeditedLinks = buildExpeditedTimelines(h.Links, m.HealthyNetwork)
 	m.elasticBackoffs = buildElasticBackoffs(h.Links)
 	m.throttles = buildThrottles(h.Throttles)
+	m.standbyPeriods = buildStandbyPeriods(h)
 	m.buildActivations()
 	m.buildNetworks()
 	m.buildRebinds()

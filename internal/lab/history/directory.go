@@ -28,6 +28,7 @@ type runFile struct {
 	HasThrottles    bool    `json:"has_throttles,omitempty"`
 	HasDisturbances bool    `json:"has_disturbances,omitempty"`
 	HasScheduler    bool    `json:"has_scheduler,omitempty"`
+	HasStandbys     bool    `json:"has_standbys,omitempty"`
 	Run
 }
 
@@ -57,6 +58,9 @@ func (h *History) listRecordFiles(run runFile) []recordFile {
 	}
 	if run.HasThrottles {
 		files = append(files, newGlobalFile("throttles", &h.Throttles))
+	}
+	if run.HasStandbys {
+		files = append(files, newSiteFile(h, "standbys", func(site *Site) *[]StandbyChange { return &site.StandbyChanges }))
 	}
 	if run.HasScheduler {
 		files = append(files, newSiteFile(h, "scheduler", func(site *Site) *[]SchedulerSample { return &site.Scheduler }))
@@ -125,6 +129,7 @@ func (h *History) Write(directory string) error {
 		FormatVersion: formatVersion, Scale: h.Scenario.Scale, Run: h.Run,
 		HasThrottles: len(h.Throttles) > 0, HasDisturbances: len(h.Disturbances) > 0,
 		HasScheduler: slices.ContainsFunc(h.Sites, func(site Site) bool { return len(site.Scheduler) > 0 }),
+		HasStandbys:  slices.ContainsFunc(h.Sites, func(site Site) bool { return len(site.StandbyChanges) > 0 }),
 	}
 	files := h.listRecordFiles(run)
 	errs := parallel.Map(files, func(file recordFile) error { return file.write(getRecordPath(directory, file.name)) })

@@ -16,9 +16,11 @@ const (
 	FeatureGrants Feature = "grants"
 	// FeatureRedundancy is copies on a second path.
 	FeatureRedundancy Feature = "redundancy"
+	// FeatureStandby is copies on a standby while a path is suspect.
+	FeatureStandby Feature = "standby"
 )
 
-var knownFeatures = []Feature{FeatureGrants, FeatureRateControl, FeatureRedundancy}
+var knownFeatures = []Feature{FeatureGrants, FeatureRateControl, FeatureRedundancy, FeatureStandby}
 
 // Features is a sorted set of features. A pointer to it is a command-line flag.
 type Features []Feature

@@ -34,6 +34,8 @@ type FlowState struct {
 	// recent Peer.Path, or Owner.Path until the first binding arrives.
 	ReturnPath   mesh.Path
 	ReturnSecond mesh.SecondPath // likewise
+	// Standby and ReturnStandby carry copies in one direction each, as the source sees them. FlowLog.States leaves them zero.
+	Standby, ReturnStandby mesh.Path
 	// SiteChoiceTime is when the source chose the site Owner.Path.Site.
 	SiteChoiceTime time.Duration
 }

@@ -13,6 +13,7 @@ import (
 type Site struct {
 	Flows          []Flow // the flows that the site's client opened, in order of Number
 	FlowEvents     []FlowEvent
+	StandbyChanges []StandbyChange
 	Versions       []AppliedVersion
 	Edits          []Edit // in order of ReplyTime
 	Configs        []ConfigSample

@@ -101,6 +101,9 @@ func (v validator) validateSite(id mesh.SiteID) error {
 		validateRecords("flow event", site.FlowEvents, func(event *FlowEvent) (time.Duration, error) {
 			return event.Time, v.validateFlowEvent(id, event)
 		}),
+		validateRecords("standby change", site.StandbyChanges, func(change *StandbyChange) (time.Duration, error) {
+			return change.Time, v.validateStandbyChange(id, change)
+		}),
 		validateRecords("edit", site.Edits, func(edit *Edit) (time.Duration, error) { return edit.ReplyTime, v.validateEdit(edit) }),
 		validateRecords("process change", site.ProcessChanges, func(change *ProcessChange) (time.Duration, error) {
 			return change.Time, validateChoice("state", change.State, ProcessRunning, ProcessPaused, ProcessStopped)

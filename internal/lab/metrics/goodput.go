@@ -89,6 +89,7 @@ func (a *analysis) measureVolume(flow *evaluatedFlow) dataVolume {
 			remainder.Start = period.End
 		}
 	}
+	volume.add(a.measureLateResends(flow))
 	if a.hasRealPackets() {
 		a.applyReceivedVolume(flow, &volume)
 	}

@@ -7,7 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 )
 
-// Redundancy is what the copies on second paths cost and gained.
+// Redundancy is what the copies on second paths and standbys cost and gained.
 type Redundancy struct {
 	OverheadPercent float64 `json:"overhead_percent"` // the bytes of second copies over all other data bytes sent
 	CopyGB          float64 `json:"copy_gb"`

@@ -61,6 +61,7 @@ func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 			DrawsOncePerStep: len(c.scenario.Topology.Sites) >= minCoarseHubSiteCount && site.spec.Named,
 			Random:           c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
 			OnLimitChange: func(change shaping.LimitChange) { c.links.addLimitChange(change) },
+			OnStandbyLoad: func(load shaping.FlowLoad) { c.links.addFlowLoad(load) }, OnStandbyChange: site.recorder.RecordStandbyChange,
 		}, 0)
 	}
 	return d

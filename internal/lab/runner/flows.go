@@ -150,8 +150,8 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) {
 		plane.HandleFlowEvent(record, datamodel.Traffic{
 			Rate: units.Rate(event.Flow.RateBps), Elastic: event.Flow.Tuple.Protocol == player.ElasticProtocol.String(),
-			Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),
-			Pattern:  s.cluster.scenario.GetPattern(player.DecodePattern(decodeEndpoints(event.Flow.Tuple))),
+			Policy: policy.ID(event.Flow.PolicyId), Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),
+			Pattern: s.cluster.scenario.GetPattern(player.DecodePattern(decodeEndpoints(event.Flow.Tuple))),
 		})
 	})
 	deadline := s.player.NextDeadline()

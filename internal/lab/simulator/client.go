@@ -80,7 +80,7 @@ func (n *node) handleFlowEvent(event flow.Event) {
 	if n.dataPlane != nil {
 		n.dataPlane.HandleFlowEvent(record, datamodel.Traffic{
 			Rate: event.Rate, Elastic: player.IsElastic(event.Tuple.FiveTuple()), Priority: n.player.GetPriority(event.Policy),
-			Pattern: n.simulation.scenario.GetPattern(player.DecodePattern(event.Tuple.FiveTuple())),
+			Policy: event.Policy, Pattern: n.simulation.scenario.GetPattern(player.DecodePattern(event.Tuple.FiveTuple())),
 		})
 	}
 	n.player.HandleFlowEvent(record, uint64(event.ID))

@@ -19,7 +19,7 @@ func (n *node) createDataPlane() {
 		Site: n.site.ID, Environment: sim.dataEnvironment, StepInterval: underlay.StepInterval,
 		Random:        sim.scenario.NewRandom("data packets", int(n.site.ID)),
 		SendSchedule:  func(schedule datamodel.Schedule) { sim.getNode(schedule.Path.Site).dataPlane.ReceiveSchedule(schedule) },
-		OnLimitChange: n.addLimitChange,
+		OnLimitChange: n.addLimitChange, OnStandbyLoad: n.addFlowLoad, OnStandbyChange: n.recorder.RecordStandbyChange,
 	}, n.clockOffset)
 }
 
@@ -42,7 +42,7 @@ func (n *node) addLimitChange(change shaping.LimitChange) {
 	}
 }
 
-// modelledForwarder implements mesh.DataPlane and mesh.RateMeter at the node's current time.
+// modelledForwarder implements mesh.DataPlane, mesh.RateMeter and mesh.StandbyCopier at the node's current time.
 type modelledForwarder struct{ node *node }
 
 // ReadCounters implements mesh.DataPlane.
@@ -54,6 +54,12 @@ func (f modelledForwarder) ReadCounters(path mesh.Path) mesh.DataCounters {
 // SetRateLimits implements mesh.RateLimiter.
 func (f modelledForwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
 	f.node.dataPlane.SetRateLimits(f.node.now, path, limits)
+}
+
+// SetStandbys implements mesh.StandbyCopier. The packets that are sent again load the links as control packets do.
+func (f modelledForwarder) SetStandbys(path mesh.Path, standbys []mesh.Standby) {
+	n := f.node
+	n.worker.paddingBytes = append(n.worker.paddingBytes, n.dataPlane.SetStandbys(n.now, n.convertTime(n.now), path, standbys)...)
 }
 
 // ReadSentBytes implements mesh.RateMeter.

@@ -1,0 +1,19 @@
+package historytest
+
+import (
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// CopyOnStandby records that site copies the packets of f on path from start to end, and resends those of resendSeconds before start.
+// path is given as the flow's source sees it.
+func (f Flow) CopyOnStandby(site mesh.SiteID, path mesh.Path, start, end, resendSeconds float64) Flow {
+	if site != f.id.Source {
+		path = path.Reverse(f.id.Source)
+	}
+	changes := &f.builder.Site(site).StandbyChanges
+	*changes = append(*changes,
+		history.StandbyChange{Time: At(start), FlowID: f.id, Path: path, ResendDuration: At(resendSeconds) - At(0)},
+		history.StandbyChange{Time: At(end), FlowID: f.id})
+	return f
+}
