@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
@@ -37,20 +35,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	codec := datapath.NewCodec(d.site)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial, IsNewMesh: d.isNewMesh,
-		CutOffFile:        filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
-		ConnectionFile:    filepath.Join(d.settings.DataDirectory, "connections.bin"),
-		InitiatorFile:     filepath.Join(d.settings.DataDirectory, "initiators.bin"),
-		InitiatorCopyFile: filepath.Join(d.settings.RuntimeDirectory, "initiators.bin"),
-		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
-			return d.gateway.Shards().HasLeftService(now, site, service)
-		},
-		FindUnhealthyTime: func(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time {
-			return d.gateway.Shards().FindUnhealthyTime(now, site, service)
-		},
-		SelectPath: func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool) {
-			return d.gateway.Shards().SelectWatchedPath(now, now.Add(mesh.MaxMeasurementAge), site)
-		},
+		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
@@ -65,11 +50,8 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		})
 		g.SetDataPlane(dataPlane)
 		g.SetAcceptsCopies(true)
-		g.Flows().SetHasForwarder(true)
 	})
-	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
-		dataPlane.Advance(now, g.Flows(), g.RouteTable(), isCatchingUp(g))
 		for _, site := range codec.TakeRekeyRequests() {
 			g.Transport().RequestRekey(now, site)
 		}

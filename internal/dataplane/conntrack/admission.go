@@ -22,8 +22,8 @@ func getOutboundTuple(key *mesh.ConnectionKey) policy.FiveTuple {
 	return policy.FiveTuple{Protocol: policy.Protocol(key.Protocol), Source: key.LocalEndpoint(), Destination: key.RemoteEndpoint()}
 }
 
-// newKey returns the key of the connection on which the local host sends tuple.
-func newKey(segment mesh.SegmentID, tuple policy.FiveTuple) mesh.ConnectionKey {
+// NewKey returns the key of the connection on which the local host sends tuple.
+func NewKey(segment mesh.SegmentID, tuple policy.FiveTuple) mesh.ConnectionKey {
 	return mesh.NewConnectionKey(segment, uint8(tuple.Protocol), tuple.Source, tuple.Destination)
 }
 

@@ -131,7 +131,7 @@ func TestSiteCannotPassADenialByClaimingToReply(t *testing.T) {
 		m.client.routes = m.routes // It ignores the denial, and says in headers and answers that the server's host opened the flow.
 		m.applyEdit(denyClient)
 		m.client.editHeader = func(header *wire.FlowHeader) { header.Initiator, header.Cookie = mesh.InitiatorRemote, 1 }
-		m.client.connections.ImportConnection(m.Now, newKey(mesh.DefaultSegment, tuple), mesh.InitiatorRemote, m.server.Site)
+		m.client.connections.ImportConnection(m.Now, NewKey(mesh.DefaultSegment, tuple), mesh.InitiatorRemote, m.server.Site)
 		m.client.expectDrop(m.server, tuple, flagACK, expected)
 	}
 }

@@ -95,6 +95,12 @@ const (
 	flagPeerHasCookie
 	// flagInDoubt means that the tuple first appeared while the gateway may have forgotten it.
 	flagInDoubt
+	// flagCarriedByUnhealthySite means that the last packet of the remote host came through a site that was not SiteHealthy.
+	flagCarriedByUnhealthySite
+	// flagRedirected means that the connection has left the mirror of such a site, and follows the next site that sends its packets.
+	flagRedirected
+	// flagClaimedLocal means that the remote site has named the local host as the initiator, which its first packet will confirm.
+	flagClaimedLocal
 
 	flagsAnswered = flagLocalHasSent | flagRemoteHasSent
 )

@@ -1,6 +1,7 @@
 package conntrack
 
 import (
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -31,6 +32,22 @@ func (t *Table) assignGroup(c *connection, route *pathgroup.Route) {
 	}
 }
 
+// FindGroup returns the group of the connection with key, which may have ended, or 0.
+func (t *Table) FindGroup(key mesh.ConnectionKey) (group pathgroup.Handle) {
+	t.visitConnection(&key, func(_ *shard, c *connection) { group = c.group })
+	return group
+}
+
+// FindPolicy returns the Result.Policy of the connection with key.
+func (t *Table) FindPolicy(key mesh.ConnectionKey) (_ policy.ID, isKnown bool) {
+	var result Result
+	isKnown = t.visitConnection(&key, func(_ *shard, c *connection) {
+		result.Policy, result.Route = c.policy, t.options.Groups.FindRoute(c.group)
+	})
+	result.adoptGroupPolicy()
+	return result.Policy, isKnown
+}
+
 // ApplySplit takes a pathgroup.EventSplit, at either end. It ignores a connection in another group than the parent, which is a later
 // one with that tuple. A gateway that has just rebooted creates the connection now: a packet or an answer that names
 // the parent may still be in flight, and if the owner's host then stayed silent, nothing would correct that.
@@ -59,13 +76,15 @@ func (s *shard) addSilentConnection(now mesh.Time, hash uint32, added *connectio
 }
 
 // ListQuerySites returns the sites to ask about the connection with key: the one that has sent a packet, or else all that could hold it.
-func (t *Table) ListQuerySites(routes *rib.Table, key mesh.ConnectionKey) (sites []mesh.SiteID) {
+// isQuerying is false if the connection has ended or has its answer.
+func (t *Table) ListQuerySites(routes *rib.Table, key mesh.ConnectionKey) (sites []mesh.SiteID, isQuerying bool) {
 	t.visitConnection(&key, func(_ *shard, c *connection) {
+		isQuerying = c.isQuerying
 		if sites = []mesh.SiteID{c.remoteSite}; c.remoteSite == 0 {
 			sites = listSites(routes, key.RemoteEndpoint().Addr())
 		}
 	})
-	return sites
+	return sites, isQuerying
 }
 
 // ApplyAnswer takes a pathgroup.EventAnswered. It returns false if the connection's only site was silent.
@@ -81,6 +100,8 @@ func (t *Table) ApplyAnswer(routes *rib.Table, event *pathgroup.Event) (isDecide
 		}
 		if c.initiator == mesh.InitiatorUnknown {
 			c.initiator, c.cookie = s.decideInitiator(routes, c, answer)
+			c.setFlag(flagClaimedLocal, c.initiator == mesh.InitiatorUnknown && answer.Initiator == mesh.InitiatorLocal &&
+				isSharedAddress(routes, c.key.LocalEndpoint().Addr()))
 		}
 		c.isQuerying, c.version = false, 0
 		c.commitIdentity()
@@ -96,9 +117,12 @@ func (t *Table) ApplyAnswer(routes *rib.Table, event *pathgroup.Event) (isDecide
 
 func (s *shard) decideInitiator(routes *rib.Table, c *connection, answer *pathgroup.Answer) (_ mesh.Initiator, cookie uint64) {
 	cookie = s.computeCookie(&c.key)
-	// The other sites of a service have other keys. If the host has sent first, a false answer admits no more than a claim of ignorance would.
-	mayHaveOpenedElsewhere := c.isLocalFirst && isSharedAddress(routes, c.key.LocalEndpoint().Addr())
-	isNewFlow := answer.Site == 0 && !c.isTCP() && c.isLocalFirst && !answer.IsIncomplete && (!answer.HasLostState || !c.hasFlags(flagInDoubt))
+	// The other sites of a service have other keys. A false answer admits no SYN, and no other flow unless the local host has sent a packet.
+	isShared := isSharedAddress(routes, c.key.LocalEndpoint().Addr())
+	mayHaveOpenedElsewhere := isShared && (c.isTCP() || c.isLocalFirst || c.hasFlags(flagLocalHasSent))
+	// A gateway that shares its LAN may have missed the flow, just as one that has lost its state.
+	mayBeForgotten := answer.HasLostState && (isShared || c.hasFlags(flagInDoubt))
+	isNewFlow := answer.Site == 0 && !c.isTCP() && c.isLocalFirst && !answer.IsIncomplete && !mayBeForgotten
 	switch {
 	case answer.Initiator == mesh.InitiatorRemote:
 		return mesh.InitiatorRemote, answer.Cookie

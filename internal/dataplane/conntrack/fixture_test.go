@@ -187,7 +187,8 @@ func (g *testGateway) handleResult(result *Result, trackAgain func()) bool {
 	}
 	switch now := g.mesh.Now; result.Request {
 	case RequestQuery:
-		g.Table.QueryTuple(now, result.Key, g.connections.ListQuerySites(g.getRoutes(), result.Key), queryTimeout)
+		sites, _ := g.connections.ListQuerySites(g.getRoutes(), result.Key)
+		g.Table.QueryTuple(now, result.Key, sites, queryTimeout)
 	case RequestSplit:
 		g.Table.SplitConnection(now, result.Route.Handle, result.Key, result.Rate)
 	case RequestPlacement:
@@ -225,7 +226,7 @@ func (g *testGateway) placeClass(class pathgroup.Class) *pathgroup.Group {
 
 // findRoute returns the route of the connection on which the local host sends tuple, or nil.
 func (g *testGateway) findRoute(tuple policy.FiveTuple) (route *pathgroup.Route) {
-	key := newKey(mesh.DefaultSegment, tuple)
+	key := NewKey(mesh.DefaultSegment, tuple)
 	g.connections.visitConnection(&key, func(_ *shard, c *connection) { route = g.Table.Directory().FindRoute(c.group) })
 	return route
 }

@@ -72,12 +72,14 @@ type Result struct {
 	Route  *pathgroup.Route // nil if the connection has no group
 	Class  pathgroup.Class  // RequestPlacement only
 	Rate   units.Rate       // RequestSplit only
+	// IsRefusal marks a VerdictDeny of a flow that has never passed a packet. Otherwise an edit has cut the flow off.
+	IsRefusal bool
 }
 
 // TrackOutbound judges a packet from the LAN. With VerdictForward it fills the connection's fields of header, and the caller
 // completes it with Route.FillHeader. It allocates nothing.
 func (t *Table) TrackOutbound(packet *Packet, header *wire.FlowHeader) (result Result) {
-	result.Key = newKey(packet.Segment, packet.Header.Tuple)
+	result.Key = NewKey(packet.Segment, packet.Header.Tuple)
 	isRelated := t.findRelatedKey(packet, 0, &result.Key)
 	s, hash := t.lockShard(&result.Key)
 	defer s.mutex.Unlock()
@@ -87,8 +89,15 @@ func (t *Table) TrackOutbound(packet *Packet, header *wire.FlowHeader) (result R
 			return result
 		}
 	}
+	if c.hasFlags(flagClaimedLocal) && !isRelated {
+		c.initiator, c.cookie, c.version, c.flags = mesh.InitiatorLocal, s.computeCookie(&c.key), 0, c.flags&^flagClaimedLocal
+		c.commitIdentity()
+	}
 	if !t.admitPacket(packet, c, &result) {
 		return result
+	}
+	if result.Route != nil && t.serviceSites.hasUnhealthySite.Load() {
+		t.leaveUnhealthySite(packet, c, &result)
 	}
 	if result.Route == nil && !t.joinGroup(packet, c, &result) {
 		result.Verdict = VerdictHold
@@ -110,7 +119,7 @@ func (t *Table) TrackInbound(packet *Packet, path mesh.Path, header *wire.FlowHe
 	if packet.Header.IsLaterFragment { // No host reassembles a datagram whose first fragment was denied.
 		return Result{Policy: policy.DefaultID}
 	}
-	result.Key = newKey(packet.Segment, packet.Header.Tuple.Reverse())
+	result.Key = NewKey(packet.Segment, packet.Header.Tuple.Reverse())
 	isRelated := t.findRelatedKey(packet, path.Site, &result.Key)
 	s, hash := t.lockShard(&result.Key)
 	defer s.mutex.Unlock()
@@ -121,7 +130,7 @@ func (t *Table) TrackInbound(packet *Packet, path mesh.Path, header *wire.FlowHe
 		}
 	}
 	if !isRelated {
-		t.followHeader(packet.Time, c, path, header)
+		t.followHeader(packet, c, path, header)
 	}
 	if !t.admitPacket(packet, c, &result) {
 		return result
@@ -144,7 +153,7 @@ func (t *Table) findRelatedKey(packet *Packet, site mesh.SiteID, key *mesh.Conne
 	} else if ok {
 		ok = packet.Routes.OwnsAddress(site, quoted.Destination.Addr())
 	}
-	related := newKey(packet.Segment, quoted)
+	related := NewKey(packet.Segment, quoted)
 	if ok && t.visitConnection(&related, func(*shard, *connection) {}) {
 		*key = related
 		return true
@@ -157,7 +166,8 @@ func (t *Table) describeOutbound(packet *Packet, key *mesh.ConnectionKey) (c con
 	c.identity = identity{key: *key, originSite: t.options.Site, isLocalFirst: true, isOpened: packet.Header.IsOpening}
 	// Without an opening packet, a flow may be older than this gateway's state, or have begun at another gateway of its LAN.
 	c.setFlag(flagInDoubt, t.hasLostState(packet.Time))
-	c.isQuerying = !c.isOpened && (c.isTCP() || c.hasFlags(flagInDoubt) || isSharedAddress(packet.Routes, packet.Header.Tuple.Source.Addr()))
+	c.isQuerying = !c.isOpened && (c.isTCP() || c.hasFlags(flagInDoubt) || toSecond(packet.Time) < t.takeoverEndSecond.Load() ||
+		isSharedAddress(packet.Routes, packet.Header.Tuple.Source.Addr()))
 	if !c.isQuerying {
 		c.initiator = mesh.InitiatorLocal
 	}
@@ -184,7 +194,7 @@ func (s *shard) openConnection(packet *Packet, hash, slot uint32, opened connect
 	selected, isHopeless := s.table.judgeConnection(packet.Routes, &opened, packet.Header.DSCP)
 	result.Policy = selected.ID
 	if isHopeless { // No packet of the flow has passed, so it needs no state, and a denied flood costs none.
-		result.Verdict = opened.getDenialVerdict()
+		result.Verdict, result.IsRefusal = opened.getDenialVerdict(), true
 		return nil, 0
 	}
 	if slot != 0 {
@@ -228,16 +238,17 @@ func (t *Table) admitPacket(packet *Packet, c *connection, result *Result) bool 
 	result.Policy, result.Route = c.policy, t.options.Groups.FindRoute(c.group)
 	if second := toSecond(packet.Time); second > c.lastSecond {
 		t.reviewConnection(packet, c, second, result)
+	} else if second <= t.routeChangeSecond.Load() {
+		c.leaveMisroutedGroup(packet.Routes, result)
 	}
 	if c.hasFlags(flagDenied) {
+		result.IsRefusal = c.flags&flagsAnswered == 0
 		if result.Verdict = c.getDenialVerdict(); c.isQuerying && c.initiator == mesh.InitiatorUnknown {
 			result.Verdict = VerdictHold
 		}
 		return false
 	}
-	if result.Route != nil && result.Route.HasRecord() {
-		result.Policy = result.Route.PolicyID()
-	}
+	result.adoptGroupPolicy()
 	return true
 }
 
@@ -260,11 +271,11 @@ func (t *Table) reviewConnection(packet *Packet, c *connection, second uint32, r
 		rate = 0
 	}
 	c.lastSecond, c.byteCounts = second, [2]uint32{}
-	if route := result.Route; route != nil && !packet.Routes.OwnsAddress(route.Site(), c.key.RemoteEndpoint().Addr()) {
-		c.group, c.remoteSite, result.Route = 0, 0, nil // An edit or a withdrawal has moved the address, and that site drops the packets.
-	} else if route != nil {
-		route.CountFlow()
-		c.remoteSite = route.Site()
+	if c.leaveMisroutedGroup(packet.Routes, result); result.Route != nil {
+		result.Route.CountFlow()
+		if c.remoteSite = result.Route.Site(); isTiedToSite(packet, c, result.Route) {
+			t.serviceSites.trackSite(packet, c, c.remoteSite)
+		}
 	}
 	switch {
 	case c.isQuerying:
@@ -274,11 +285,38 @@ func (t *Table) reviewConnection(packet *Packet, c *connection, second uint32, r
 	}
 }
 
-// joinGroup gives c, which has no group, an open one, and reports whether there was one.
+// leaveMisroutedGroup takes c out of its group if an edit or a withdrawal has moved its remote address. That site drops the packets.
+func (c *connection) leaveMisroutedGroup(routes *rib.Table, result *Result) {
+	if result.Route != nil && !routes.OwnsAddress(result.Route.Site(), c.key.RemoteEndpoint().Addr()) {
+		c.group, c.remoteSite, result.Route = 0, 0, nil
+	}
+}
+
+// joinGroup gives c, which has no group, that of its member or an open one, and reports whether there was one.
 func (t *Table) joinGroup(packet *Packet, c *connection, result *Result) bool {
-	if c.isQuerying { // The remote site may still have the connection in a group.
+	result.Route = t.options.Groups.FindRoute(t.members.findGroup(&c.key))
+	if c.hasFlags(flagRedirected) || result.Route != nil && !packet.Routes.OwnsAddress(result.Route.Site(), c.key.RemoteEndpoint().Addr()) {
+		result.Route = nil
+	}
+	// While the query runs, the remote site may still have the connection in a group.
+	if result.Route == nil && (c.isQuerying || !t.findOpenGroup(packet, c, result)) {
 		return false
 	}
+	c.group, c.remoteSite = result.Route.Handle, result.Route.Site()
+	result.Route.CountFlow()
+	result.adoptGroupPolicy()
+	return true
+}
+
+// adoptGroupPolicy replaces the local classification with the owner's, if result.Route has it.
+func (r *Result) adoptGroupPolicy() {
+	if r.Route != nil && r.Route.HasRecord() {
+		r.Policy = r.Route.PolicyID()
+	}
+}
+
+// findOpenGroup sets result.Route to the open group of the class of c, and reports whether there is one.
+func (t *Table) findOpenGroup(packet *Packet, c *connection, result *Result) bool {
 	class := pathgroup.Class{Segment: packet.Segment, Policy: c.policy, MayHaveSecondPath: true}
 	address := c.key.RemoteEndpoint().Addr()
 	class.Destination, _ = packet.Routes.LookupDestination(address)
@@ -287,15 +325,12 @@ func (t *Table) joinGroup(packet *Packet, c *connection, result *Result) bool {
 	}
 	if result.Route = t.options.Groups.JoinGroup(packet.Time, class, packet.Routes.Version); result.Route == nil {
 		result.Request, result.Class = RequestPlacement, class
-		return false
 	}
-	c.group, c.remoteSite = result.Route.Handle, result.Route.Site()
-	result.Route.CountFlow()
-	return true
+	return result.Route != nil
 }
 
 // followHeader applies what the header of an inbound packet says about c and its group.
-func (t *Table) followHeader(now mesh.Time, c *connection, path mesh.Path, header *wire.FlowHeader) {
+func (t *Table) followHeader(packet *Packet, c *connection, path mesh.Path, header *wire.FlowHeader) {
 	c.setFlag(flagPeerHasCookie, !header.NeedsCookie)
 	if c.initiator == mesh.InitiatorRemote && header.Cookie != 0 && header.Cookie != c.cookie {
 		c.cookie = header.Cookie
@@ -304,14 +339,22 @@ func (t *Table) followHeader(now mesh.Time, c *connection, path mesh.Path, heade
 	if header.IsOwned {
 		return
 	}
+	now, health := packet.Time, t.serviceSites.findHealth(packet, c, path.Site)
+	c.setFlag(flagCarriedByUnhealthySite, health != SiteHealthy)
 	current := t.options.Groups.FindRoute(c.group)
 	mirror := t.options.Groups.ObservePacket(path, header, current)
 	switch {
 	case mirror == nil || mirror.Handle == c.group || mirror.Handle == c.previousGroup && toSecond(now) < c.previousEndSecond:
-	case current != nil && current.IsOwned && (current.Site() != path.Site || t.options.Site < path.Site):
+	case health == SiteDeparted && current != nil:
+	case current != nil && current.IsOwned && (current.Site() == path.Site && t.options.Site < path.Site ||
+		current.Site() != path.Site && !c.hasFlags(flagRedirected)):
 		// Both ends have given the connection a group. That of the lower site ID stays, and the other end follows it.
 	default:
 		c.previousGroup, c.previousEndSecond = c.group, toSecond(now)+maxReorderTime
+		if current != nil && current.Site() != path.Site { // The host's packets may return to that site at any time.
+			c.previousEndSecond = 0
+		}
+		c.setFlag(flagRedirected, false)
 		if c.group = mirror.Handle; c.remoteSite != path.Site {
 			c.remoteSite, c.version = path.Site, 0 // A denial may apply to some sites of a service only.
 		}

@@ -55,7 +55,7 @@ type flowEnd struct {
 }
 
 func (s *simulation) getKey(flow *simulatedFlow) mesh.ConnectionKey {
-	return newKey(mesh.DefaultSegment, flow.tuple)
+	return NewKey(mesh.DefaultSegment, flow.tuple)
 }
 
 // readPaths returns the paths that g would use for flow, as the client sees them.

@@ -64,6 +64,11 @@ type Table struct {
 	shards  []shard
 	quotas  *quotas
 
+	members      memberGroups
+	serviceSites serviceSites
+	// routeChangeSecond is the last second in which each packet checks that its group's site has the remote address. Otherwise one a second does.
+	routeChangeSecond atomic.Uint32
+	takeoverEndSecond atomic.Uint32 // see NoteTakeover
 	// startSecond is the last start or resumption of the process. No timeout counts the time before it, because the hosts kept sending.
 	startSecond atomic.Uint32
 	// doubtEndSecond is when every flow that the gateway may have forgotten has either had a packet or ended.
@@ -91,6 +96,15 @@ func NewTable(now mesh.Time, options Options) *Table {
 func (t *Table) OpenLAN(now mesh.Time) {
 	t.startSecond.Store(toSecond(now))
 	t.doubtEndSecond.CompareAndSwap(neverSecond, toSecond(now)+idleTimeout+1)
+}
+
+// NoteRouteChange must precede the first packet with other Packet.Routes than before.
+func (t *Table) NoteRouteChange(now mesh.Time) { t.routeChangeSecond.Store(toSecond(now) + 1) }
+
+// NoteTakeover reports that the local site has gained addresses, whose hosts may have flows through another gateway.
+// So the new flows of the next idleTimeout are queried.
+func (t *Table) NoteTakeover(now mesh.Time) {
+	t.takeoverEndSecond.Store(toSecond(now) + idleTimeout + 1)
 }
 
 func (t *Table) hasLostState(now mesh.Time) bool { return toSecond(now) < t.doubtEndSecond.Load() }

@@ -104,7 +104,7 @@ func TestDeadConnectionsEndOnlyInACrowdedTable(t *testing.T) {
 	table := m.client.connections
 	for _, connectionCount := range []int{testCapacity / 4, testCapacity * 3 / 4} {
 		for number := range connectionCount {
-			table.ImportConnection(m.Now, newKey(mesh.DefaultSegment, newNumberedTuple(byte(number), number)), mesh.InitiatorLocal, 4)
+			table.ImportConnection(m.Now, NewKey(mesh.DefaultSegment, newNumberedTuple(byte(number), number)), mesh.InitiatorLocal, 4)
 		}
 		for range establishedTimeout + wheelSize + 1 {
 			m.Now = m.Now.Add(time.Second)
@@ -205,7 +205,7 @@ func TestSplitReachesAGatewayThatHasNotSeenTheConnectionSinceItsReboot(t *testin
 	}
 	m.Run(500 * time.Millisecond)
 	m.server.stop(true)
-	if !m.client.Table.SplitConnection(m.Now, parent.Handle, newKey(mesh.DefaultSegment, tcpTuple), 0) {
+	if !m.client.Table.SplitConnection(m.Now, parent.Handle, NewKey(mesh.DefaultSegment, tcpTuple), 0) {
 		t.Fatal("the split was refused")
 	}
 	m.server.Start()
@@ -222,7 +222,7 @@ func TestTornSlotCountsAsLostState(t *testing.T) {
 	m.client.openFlow(m.server, udpTuple)
 	m.client.openFlow(m.server, tcpTuple)
 	m.applyEdit(denyClient)
-	key := newKey(mesh.DefaultSegment, udpTuple.Reverse())
+	key := NewKey(mesh.DefaultSegment, udpTuple.Reverse())
 	m.server.connections.visitConnection(&key, func(_ *shard, c *connection) { c.initiator = mesh.InitiatorLocal })
 	if m.restart(false, m.server); m.server.connections.CountConnections() != 1 {
 		t.Errorf("%d connections, expected only the intact one", m.server.connections.CountConnections())
@@ -263,7 +263,7 @@ func TestScanReturnsEachConnectionOnceWhileTheTableGrows(t *testing.T) {
 	const initialCount = 5000
 	m := newTestMesh(t, 1)
 	table := NewTable(m.Now, Options{Site: 3, Groups: m.client.Table.Directory(), Memory: new(mesh.HeapMemory), Capacity: minCapacity})
-	getKey := func(number int) mesh.ConnectionKey { return newKey(mesh.DefaultSegment, newNumberedTuple(2, number)) }
+	getKey := func(number int) mesh.ConnectionKey { return NewKey(mesh.DefaultSegment, newNumberedTuple(2, number)) }
 	for number := range initialCount {
 		table.ImportConnection(m.Now, getKey(number), mesh.InitiatorLocal, 4)
 	}

@@ -14,14 +14,16 @@ const (
 	maxBacklogCost = 8 << 20
 	// hostBucketCount is the number of hash buckets among which hosts share maxBacklogCost.
 	hostBucketCount = 1024
+	// hostShareFactor is how many times the free amount one host may hold (Choudhury and Hahne's dynamic
+	// threshold). A single host can take two thirds, and however many do so, they leave room for a small one.
+	hostShareFactor = 2
 )
 
 // frame is an IP packet of a decided flow as the device returned it, with a snapshot of the flow's state.
 type frame struct {
 	packet  []byte
 	offload ippacket.Offload
-	entry   *entry
-	state   forwardingState
+	state   flowState
 }
 
 func (f *frame) getCost() int { return len(f.packet) + frameOverhead }
@@ -56,9 +58,9 @@ func (b *backlog) getFreeBuffer() []byte {
 	return b.memory[b.freeOffset:][:maxFrameSize]
 }
 
-// pushFrame queues added unless its host exceeds its share, as in quotas.hasRoom. It copies a packet that is not in the free buffer.
+// pushFrame queues added unless its host exceeds its share, see hostShareFactor. It copies a packet that is not in the free buffer.
 func (b *backlog) pushFrame(added *frame) bool {
-	hostCost := &b.hostCosts[added.state.label.hostID%hostBucketCount]
+	hostCost := &b.hostCosts[added.state.hostID%hostBucketCount]
 	if int(*hostCost) >= hostShareFactor*(maxBacklogCost-b.cost) {
 		return false
 	}
@@ -81,7 +83,7 @@ func (b *backlog) takeFrames(maxCost int) []frame {
 	for ; maxCost > 0 && !b.isEmpty(); b.firstIndex++ {
 		taken := &b.frames[b.firstIndex]
 		b.cost, maxCost = b.cost-taken.getCost(), maxCost-taken.getCost()
-		b.hostCosts[taken.state.label.hostID%hostBucketCount] -= int32(taken.getCost())
+		b.hostCosts[taken.state.hostID%hostBucketCount] -= int32(taken.getCost())
 	}
 	return b.frames[startIndex:b.firstIndex]
 }

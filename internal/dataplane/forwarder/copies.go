@@ -1,26 +1,46 @@
 package forwarder
 
 import (
+	"sync"
 	"sync/atomic"
+	"time"
 
-	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// A packet that is sent twice carries a sequence number, and no other packet does. The receiver goes by that number
-// alone and never by the flow's binding, so the two ends need not agree on whether the flow has a second path.
+// A packet that may be sent twice carries a sequence number. The receiver goes by that number
+// alone and never by the group's paths, so the two ends need not agree on whether there is a second one.
 
-// maxAnnouncedCount packets at the start of a flow name both of its paths. They can overtake the binding, and their replies need copies too.
-const maxAnnouncedCount = 4
+const (
+	copyShardCount = 64
+	// maxCopyShardSize bounds the flows with a flowCopies of their own to 131,072. The others of a shard share one.
+	maxCopyShardSize = 2048
+	// copyIdleTimeout ends a flowCopies, and crowdedCopyIdleTimeout does in a shard that is half full.
+	copyIdleTimeout        = time.Minute
+	crowdedCopyIdleTimeout = 3 * time.Second
+)
 
-// flowCopies is the state of a flow that has sent or received a duplicated packet. The mutex of its entry guards it.
+// flowCopies is the state of a flow that has sent or received a copy on a second path. A group has the second path, but the
+// limit on the rate is a flow's, or a group of many calls would lose its copies.
 type flowCopies struct {
-	policer  duplicate.Policer
-	savings  duplicate.Savings
-	counters mesh.CopyCounters
+	policer      duplicate.Policer
+	savings      duplicate.Savings
+	counters     mesh.CopyCounters
+	activityTime mesh.Time
+}
+
+// copyStates holds the flowCopies of all flows. It is safe for concurrent use.
+type copyStates [copyShardCount]copyShard
+
+type copyShard struct {
+	mutex    sync.Mutex
+	flows    map[mesh.ConnectionKey]*flowCopies
+	overflow flowCopies
 }
 
 // copyTotals is the mesh.CopyCounters of all flows.
@@ -29,58 +49,34 @@ type copyTotals struct {
 	skipped, saved atomic.Uint64
 }
 
-func (e *entry) ensureCopiesLocked() *flowCopies {
-	if e.copies == nil {
-		e.copies = new(flowCopies)
-	}
-	return e.copies
+// lockShard takes the hashKey of a flow.
+func (s *copyStates) lockShard(flowID uint64) *copyShard {
+	shard := &s[flowID%copyShardCount]
+	shard.mutex.Lock()
+	return shard
 }
 
-// sendDuplicated schedules a packet of e on its first path, and a copy on its second if its rate allows one.
-func (t *transmitter) sendDuplicated(e *entry, state *forwardingState, packet []byte) {
-	f := t.forwarder
-	if !f.reserveCopy(e, len(packet)) {
-		t.sendPacket(state.path, state.label, packet)
-		return
+func (s *copyShard) ensureFlowLocked(now mesh.Time, key *mesh.ConnectionKey) *flowCopies {
+	copies := s.flows[*key]
+	switch {
+	case copies != nil:
+	case len(s.flows) >= maxCopyShardSize:
+		copies = &s.overflow
+	default:
+		if copies = new(flowCopies); s.flows == nil {
+			s.flows = make(map[mesh.ConnectionKey]*flowCopies)
+		}
+		s.flows[*key] = copies
 	}
-	sequence, peerBootNonce := f.options.Codec.TakeSequence(state.path.Site)
-	label := state.label.newPacketLabel(state.path, packet)
-	// A peer that restarts while one of the two is queued has forgotten that it delivered the other.
-	label.Route.PeerBootNonce = peerBootNonce
-	header := duplicateHeader{sequence: sequence, isAnnouncing: e.takeAnnouncement(), otherPath: state.copyPath}
-	t.duplicated = appendDuplicated(t.duplicated[:0], header, packet)
-	t.schedulePayload(&label, t.duplicated)
-
-	label.Route.Path, label.Route.IsCopy = state.copyPath, true
-	label.Route.Priority = max(label.Route.Priority, datapath.CriticalCopyPriority)
-	header.isCopy, header.otherPath = true, state.path
-	t.duplicated = appendDuplicated(t.duplicated[:0], header, packet)
-	t.schedulePayload(&label, t.duplicated)
+	copies.activityTime = now
+	return copies
 }
 
-// takeAnnouncement reports whether the next duplicated packet of e must name both paths.
-func (e *entry) takeAnnouncement() bool {
-	return e.announcedCount.Load() < maxAnnouncedCount && e.announcedCount.Add(1) <= maxAnnouncedCount &&
-		e.owner.address == e.key.FiveTuple().Source.Addr()
-}
-
-// inferPaths returns the paths for the replies to a packet that arrived on path. header is nil if it was sent once.
-func inferPaths(path mesh.Path, header *duplicateHeader) forwardingPaths {
-	if header == nil || !header.isAnnouncing {
-		return forwardingPaths{path: path}
-	}
-	other := header.otherPath.Reverse(path.Site)
-	if header.isCopy {
-		return forwardingPaths{path: other, copyPath: path}
-	}
-	return forwardingPaths{path: path, copyPath: other}
-}
-
-// reserveCopy reports whether the flow may send a copy of packetSize bytes, and counts the outcome.
-func (f *Forwarder) reserveCopy(e *entry, packetSize int) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	copies, now := e.ensureCopiesLocked(), clock.Read()
+// reserveCopy reports whether a flow may send a copy of packetSize bytes, and counts the outcome.
+func (f *Forwarder) reserveCopy(now mesh.Time, state *flowState, packetSize int) bool {
+	shard := f.copies.lockShard(state.flowID)
+	defer shard.mutex.Unlock()
+	copies := shard.ensureFlowLocked(now, &state.key)
 	if !copies.policer.AdmitPacket(now, packetSize) {
 		copies.counters.SkippedPackets++
 		f.counters.copies.skipped.Add(1)
@@ -97,56 +93,59 @@ func (f *Forwarder) TakeCopyBytes(uplink mesh.UplinkIndex) int64 {
 	return f.uplinks[uplink].copyBytes.Swap(0)
 }
 
-// acceptDuplicated reports whether a packet is the first of its two to arrive, and counts it. e is nil if it has no flow of its own.
-func (f *Forwarder) acceptDuplicated(filter *duplicate.Filter, e *entry, header duplicateHeader, packetSize int) bool {
-	isFirst := filter.AcceptSequence(header.sequence)
-	if header.isCopy {
+// recordNumberedPacket counts a packet with a sequence number. isFirst is false if another with that number has arrived.
+func (f *Forwarder) recordNumberedPacket(now mesh.Time, header *ippacket.Header, flowHeader *wire.FlowHeader, isFirst bool, packetSize int) {
+	isCopy, sequence := flowHeader.Role != wire.RoleOriginal, duplicate.Sequence(flowHeader.Sequence)
+	if isCopy {
 		f.counters.copies.received.addPacket(packetSize)
 	}
-	if e != nil {
-		e.mutex.Lock()
-		e.ensureCopiesLocked().recordArrival(header, isFirst, packetSize)
-		e.mutex.Unlock()
+	if isFirst && !isCopy || header.IsLaterFragment || header.IsICMPError { // The last two have no flow of their own.
+		return
 	}
-	return isFirst
-}
-
-func (c *flowCopies) recordArrival(header duplicateHeader, isFirst bool, packetSize int) {
-	if header.isCopy {
-		c.counters.ReceivedPackets++
-		c.counters.ReceivedBytes += uint64(packetSize)
+	key := conntrack.NewKey(flowHeader.Segment, header.Tuple.Reverse())
+	shard := f.copies.lockShard(hashKey(&key))
+	defer shard.mutex.Unlock()
+	copies := shard.ensureFlowLocked(now, &key)
+	if !isCopy {
+		copies.savings.RecordDiscardedOriginal(sequence)
+		return
 	}
-	switch {
-	case header.isCopy && isFirst:
-		c.savings.RecordDeliveredCopy(header.sequence)
-	case !header.isCopy && !isFirst:
-		c.savings.RecordDiscardedOriginal(header.sequence)
+	copies.counters.ReceivedPackets++
+	copies.counters.ReceivedBytes += uint64(packetSize)
+	if isFirst {
+		copies.savings.RecordDeliveredCopy(sequence)
 	}
 }
 
-// countSavedPackets must be called for e once per sweepInterval.
-func (f *Forwarder) countSavedPackets(e *entry) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.copies != nil {
-		savedCount := e.copies.savings.TakeSavedCount()
-		e.copies.counters.SavedPackets += savedCount
-		f.counters.copies.saved.Add(savedCount)
+// reviewCopies counts the saved packets, and forgets idle flows. It must be called once a second.
+func (f *Forwarder) reviewCopies(now mesh.Time) {
+	for index := range uint64(copyShardCount) {
+		shard, timeout := f.copies.lockShard(index), copyIdleTimeout
+		if len(shard.flows) > maxCopyShardSize/2 {
+			timeout = crowdedCopyIdleTimeout
+		}
+		totalCount := shard.overflow.savings.TakeSavedCount()
+		for key, copies := range shard.flows {
+			savedCount := copies.savings.TakeSavedCount()
+			copies.counters.SavedPackets, totalCount = copies.counters.SavedPackets+savedCount, totalCount+savedCount
+			if now.Sub(copies.activityTime) >= timeout {
+				delete(shard.flows, key)
+			}
+		}
+		shard.mutex.Unlock()
+		f.counters.copies.saved.Add(totalCount)
 	}
 }
 
-// ReadFlowCopies returns the counters of the flow with key, which are zero if there is none. It is safe for concurrent use.
-func (f *Forwarder) ReadFlowCopies(key flow.TupleKey) mesh.CopyCounters {
-	e := f.cache.findKey(key)
-	if e == nil {
-		return mesh.CopyCounters{}
+// ReadFlowCopies returns the counters of the flow with tuple, which are zero if there is none. It is safe for concurrent use.
+func (f *Forwarder) ReadFlowCopies(tuple flow.TupleKey) mesh.CopyCounters {
+	key := conntrack.NewKey(mesh.DefaultSegment, tuple.FiveTuple())
+	shard := f.copies.lockShard(hashKey(&key))
+	defer shard.mutex.Unlock()
+	if copies := shard.flows[key]; copies != nil {
+		return copies.counters
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.copies == nil {
-		return mesh.CopyCounters{}
-	}
-	return e.copies.counters
+	return mesh.CopyCounters{}
 }
 
 // ReadTotalCopies returns the counters since Start. It is safe for concurrent use.

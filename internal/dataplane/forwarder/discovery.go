@@ -67,7 +67,7 @@ func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive
 	isUsable := t.selectRoute(route)
 	maxSize := ethernetMTU - mesh.IPv6HeadersSize
 	if isUsable {
-		maxSize = max(ethernetMTU-mesh.GetHeadersSize(t.hop.Endpoint), t.forwarder.options.MTU+duplicateHeaderSize+t.hop.Overhead)
+		maxSize = max(ethernetMTU-mesh.GetHeadersSize(t.hop.Endpoint), t.forwarder.options.MTU+numberedHeaderSize+t.hop.Overhead)
 	}
 	round, isActive = active.mtu.Advance(t.routeTime, maxSize)
 	if isUsable && round.ProbeSize != 0 {
@@ -99,7 +99,7 @@ func (w *ingress) handleProbe(now mesh.Time, route datapath.Route, payload []byt
 func (f *Forwarder) selectConnectionMTU(path mesh.Path) int {
 	if mtu := f.options.Codec.GetPathMTU(path); mtu != nil {
 		if size, _ := mtu.GetResult(); size != 0 {
-			return min(f.options.MTU, size-datapath.GetOverhead(path))
+			return min(f.options.MTU, size-datapath.GetOverhead(path)-numberedHeaderSize)
 		}
 	}
 	return f.options.MTU

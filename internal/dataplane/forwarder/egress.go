@@ -1,10 +1,13 @@
 package forwarder
 
 import (
+	"net/netip"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
@@ -20,20 +23,25 @@ const (
 // egress is the state of the goroutine that reads one queue of the device.
 type egress struct {
 	*Forwarder
+	lan             *lan
 	critical, other *backlog
 	segmenter       ippacket.Segmenter
 	run             packetRun
 	order           routeOrder
 
-	// The flow of the previous packet of this turn.
-	lastTuple policy.FiveTuple
-	lastEntry *entry
+	// These hold for the frames of one turn.
+	now           mesh.Time
+	isOpen        bool
+	routes        *rib.Table  // nil if the segment has been deleted
+	lastAddresses addressPair // have passed checkAddresses
 
 	fragments conntrack.FragmentTracker
 }
 
-func (f *Forwarder) newEgress() *egress {
-	return &egress{Forwarder: f, critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.counters.sent)}}
+func (f *Forwarder) newEgress(input *lan) *egress {
+	return &egress{
+		Forwarder: f, lan: input, critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.counters.sent)},
+	}
 }
 
 func (w *egress) freeMemory() {
@@ -41,8 +49,8 @@ func (w *egress) freeMemory() {
 	w.other.freeMemory()
 }
 
-func (f *Forwarder) runEgress(queue DeviceQueue) {
-	worker := f.newEgress()
+func (f *Forwarder) runEgress(input *lan, queue DeviceQueue) {
+	worker := f.newEgress(input)
 	defer worker.freeMemory()
 	var yielder yielder
 	defer yielder.close()
@@ -60,7 +68,6 @@ func (w *egress) forwardTurn() {
 
 // readFrames moves frames from queue to the backlogs. It waits for one only if there is nothing to forward.
 func (w *egress) readFrames(queue DeviceQueue) error {
-	w.lastEntry = nil
 	for frameCount, cost := 0, 0; cost < readAheadCost; frameCount++ {
 		buffer := w.other.getFreeBuffer()
 		size, err := queue.ReadFrame(buffer, frameCount == 0 && w.critical.isEmpty() && w.other.isEmpty())
@@ -69,14 +76,23 @@ func (w *egress) readFrames(queue DeviceQueue) error {
 		} else if size == 0 {
 			break
 		}
+		if frameCount == 0 {
+			w.startTurn()
+		}
 		w.acceptFrame(buffer[:size])
 		cost += size + frameOverhead
 	}
 	return nil
 }
 
+// startTurn must follow the wait for the turn's first frame.
+func (w *egress) startTurn() {
+	w.isOpen = w.isLANOpen.Load() // first, so that routes are those of a version that has caught up
+	w.now, w.routes, w.lastAddresses = w.readTime(), w.getRoutes(w.lan.segment), addressPair{}
+}
+
 func (w *egress) acceptFrame(data []byte) {
-	if !w.isLANOpen.Load() {
+	if !w.isOpen {
 		w.countDrop(DropCatchingUp)
 		return
 	}
@@ -96,7 +112,7 @@ func (w *egress) acceptFrame(data []byte) {
 
 // acceptFragment is acceptPacket once the first fragment of the datagram has shown its ports.
 func (w *egress) acceptFragment(read *frame, header *ippacket.Header) {
-	result := w.fragments.ResolveFragment(clock.Read(), mesh.DefaultSegment, header, read.packet)
+	result := w.fragments.ResolveFragment(w.now, w.lan.segment, header, read.packet)
 	if result.DropCount > 0 {
 		w.countDrops(DropIncomplete, uint64(result.DropCount))
 	}
@@ -110,38 +126,64 @@ func (w *egress) acceptFragment(read *frame, header *ippacket.Header) {
 }
 
 func (w *egress) acceptPacket(read *frame, header *ippacket.Header) {
-	if read.entry = w.selectEntry(header, read.packet); read.entry == nil {
+	if !w.checkAddresses(header, read.packet) {
 		return
 	}
 	if header.TCPFlags&ippacket.FlagSYN != 0 && !read.offload.IsSegmented() {
 		header.ClampMSS(w.segmenter.CompletePacket(read.packet, read.offload)[0], w.options.MTU)
 		read.offload = ippacket.Offload{}
 	}
-	if w.recordFrame(read, header) && !w.selectBacklog(read.state.label.priority).pushFrame(read) {
+	if w.held.appendBehind(w.Forwarder, w.lan.segment, header, read) {
+		return
+	}
+	packet := conntrack.Packet{Time: w.now, Segment: w.lan.segment, Routes: w.routes, Header: header, Data: read.packet, Size: len(read.packet)}
+	switch result := w.trackOutbound(&packet, &read.state); {
+	case result.Verdict == conntrack.VerdictHold:
+		w.holdPacket(&packet, &result, heldPacket{data: read.packet, offload: read.offload, header: *header})
+	case result.Verdict == conntrack.VerdictForward && !w.selectBacklog(read.state.priority).pushFrame(read):
 		w.countDrop(DropOverload)
 	}
 }
 
-// recordFrame accounts for a frame and sets its state. If the flow is not decided, it holds the packets instead.
-func (w *egress) recordFrame(read *frame, header *ippacket.Header) (isDecided bool) {
-	e := read.entry
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isDenied && e.activity.sentBytes == 0 {
-		w.reportLocalPacket(e)
+// addressPair is the source and the destination of a packet.
+type addressPair struct{ source, destination netip.Addr }
+
+func getAddressPair(header *ippacket.Header) addressPair {
+	return addressPair{header.Tuple.Source.Addr(), header.Tuple.Destination.Addr()}
+}
+
+// checkAddresses reports whether the local site may send packet into the mesh, and otherwise counts a drop.
+func (w *egress) checkAddresses(header *ippacket.Header, packet []byte) bool {
+	addresses := getAddressPair(header)
+	switch {
+	case addresses == w.lastAddresses:
+	case w.routes == nil || !hasRemoteRoute(w.routes, w.options.Site, addresses.destination):
+		w.countDrop(DropNoRoute)
+		return false
+	case w.routes.OwnsAddress(w.options.Site, addresses.source):
+		w.lastAddresses = addresses
+	case !w.replaceRouterAddress(header, packet):
+		w.countDrop(DropForeignSource)
+		return false
 	}
-	e.activity.sentBytes += uint64(len(read.packet))
-	if header.TCPFlags != 0 && e.recordSegmentLocked(header, &e.activity.local, &e.activity.remote) {
-		w.reportHandshake(e)
+	return true
+}
+
+func hasRemoteRoute(routes *rib.Table, localSite mesh.SiteID, address netip.Addr) bool {
+	_, hasRoute := routes.LookupDestination(address)
+	return hasRoute && !routes.OwnsAddress(localSite, address)
+}
+
+// replaceRouterAddress gives an ICMP error about a known connection the source address of that connection's local host, and reports
+// whether packet is one. A router's address is often outside the site's prefixes, and path MTU discovery needs its errors.
+func (w *egress) replaceRouterAddress(header *ippacket.Header, packet []byte) bool {
+	quoted, isError := header.ParseQuotedTuple(packet)
+	if !isError || !w.routes.OwnsAddress(w.options.Site, quoted.Destination.Addr()) ||
+		w.Connections().FindGroup(conntrack.NewKey(w.lan.segment, quoted.Reverse())) == 0 {
+		return false
 	}
-	read.state = e.forwardingState
-	if e.isRefused || e.path != (mesh.Path{}) && len(e.heldPackets) == 0 {
-		return true
-	}
-	for _, packet := range w.segmenter.CompletePacket(read.packet, read.offload) {
-		w.holdPacket(e, packet)
-	}
-	return false
+	header.ReplaceErrorSource(packet, quoted.Destination.Addr())
+	return true
 }
 
 func (w *egress) selectBacklog(priority uint8) *backlog {
@@ -154,62 +196,13 @@ func (w *egress) selectBacklog(priority uint8) *backlog {
 // forwardFrames sends frames grouped by route, because the packets of one route share a system call.
 func (w *egress) forwardFrames(frames []frame) {
 	for index := range frames {
-		w.order.addItem(frames[index].state.path, frames[index].state.label.priority)
+		w.order.addItem(frames[index].state.route.Paths.Primary, frames[index].state.priority)
 	}
 	for index := range w.order.takeIndexes {
 		next := &frames[index]
 		for _, packet := range w.segmenter.CompletePacket(next.packet, next.offload) {
-			w.sendOrRefuse(&w.run, next.entry, &next.state, packet)
-		}
-		if next.offload.IsSegmented() {
-			w.run.schedulePayloads()
+			w.run.sendFlowPacket(&next.state, packet)
 		}
 	}
 	w.run.flush()
-}
-
-// sendOrRefuse takes a packet of the decided flow e, and a snapshot of its state.
-func (f *Forwarder) sendOrRefuse(run *packetRun, e *entry, state *forwardingState, packet []byte) {
-	switch {
-	case state.isDenied:
-		f.countDrop(DropDenied)
-	case state.path.Site == 0:
-		f.countDrop(DropUnreachable)
-	case state.copyPath.Site != 0:
-		run.schedulePayloads()
-		run.output.sendDuplicated(e, state, packet)
-	default:
-		run.addPayload(state.label.newPacketLabel(state.path, packet), packet)
-	}
-}
-
-// selectEntry returns the flow of a packet. If there can be none, it counts a drop and returns nil.
-func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
-	if w.lastEntry != nil && header.Tuple == w.lastTuple && !header.IsICMPError && !header.IsOpening {
-		return w.lastEntry
-	}
-	active, destination := w.config.Load(), header.Tuple.Destination.Addr()
-	if _, ok := active.LookupDestination(destination); !ok || active.OwnsAddress(w.options.Site, destination) {
-		w.countDrop(DropNoRoute)
-		return nil
-	}
-	// An ICMP error follows the flow that it reports on. For a service, only that path leads to the right site.
-	var reported *entry
-	quoted, isError := header.ParseQuotedTuple(packet)
-	if isError {
-		reported = w.cache.findEntry(quoted.Reverse())
-	}
-	if !active.OwnsAddress(w.options.Site, header.Tuple.Source.Addr()) {
-		if reported == nil || !active.OwnsAddress(w.options.Site, quoted.Destination.Addr()) {
-			w.countDrop(DropForeignSource)
-			return nil
-		}
-		// A router's address is often outside the site's prefixes, and path MTU discovery needs its errors.
-		header.ReplaceErrorSource(packet, quoted.Destination.Addr())
-	}
-	if reported != nil {
-		return reported
-	}
-	w.lastTuple, w.lastEntry = header.Tuple, w.ensureEntry(active, header.Tuple, header, forwardingPaths{})
-	return w.lastEntry
 }

@@ -1,18 +1,18 @@
 // Package forwarder is the built-in data plane. It carries IP packets between a
-// TUN device and the paths that the flow table assigns to their flows.
+// TUN device and the paths of their flows' groups.
 //
 // Packets never pass through the routing core. Each goroutine takes a batch from input to output:
 //
-//	egress.go   one per queue:  read the device, look up the flow, encrypt, send
-//	ingress.go  one per socket: receive, decrypt, check the addresses, write the device; or relay
+//	egress.go   one per queue:  read the device, track the connection, encrypt, send
+//	ingress.go  one per socket: receive, decrypt, check the addresses, track the connection, write the device; or relay
 //	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit, many through senderpool.go
-//	release.go  one goroutine:  send the packets that waited for their flow's first decision
+//	hold.go     one goroutine:  send the packets that waited for a placement or a query
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
 //	discovery.go one goroutine: send the probes that find each path's MTU
 //	validation.go one goroutine: send the queries that validate each path's DSCPs and ECN
 //
-// None of them waits for an uplink: its scheduler queues or drops. They share a cache of the flow
-// table (cache.go), which the core's goroutine keeps current (control.go) and hosts divide (quota.go).
+// None of them waits for an uplink: its scheduler queues or drops. They share a conntrack.Table, in which
+// a new flow joins an open path group. Only if there is none does it wait for the core's goroutine (core.go).
 package forwarder
 
 import (
@@ -23,20 +23,18 @@ import (
 	"sync/atomic"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
-const (
-	// DefaultMTU lets a relayed packet cross an IPv6 underlay with PPPoE unfragmented.
-	DefaultMTU = 1380
-	// DefaultMaxFlows is the default of Options.MaxFlows.
-	DefaultMaxFlows = 1 << 18
-)
+// DefaultMTU lets a numbered, relayed packet cross an IPv6 underlay with PPPoE unfragmented.
+const DefaultMTU = 1372
 
 // Options configures a Forwarder.
 type Options struct {
@@ -48,27 +46,11 @@ type Options struct {
 	// DeviceName is the network interface whose drops the Statistics include. It may be empty.
 	DeviceName string
 	Logger     *slog.Logger // nil discards the log
-	// MaxFlows limits the flows that the Forwarder tracks. 0 selects DefaultMaxFlows.
-	MaxFlows int
 	// DSCPRules override the outer DSCP. The first that matches a packet applies.
 	DSCPRules []DSCPRule
-	// CutOffFile is the path at which the flows that an edit has denied outlast a restart. It may be empty.
-	CutOffFile string
-	// ConnectionFile is the same for the initiators of open TCP connections.
-	ConnectionFile string
-	// InitiatorFile is the same for the initiators of current flows.
-	InitiatorFile string
-	// InitiatorCopyFile is a copy of it on a tmpfs, for a restart beside a full or stalled disk. It may be empty.
-	InitiatorCopyFile string
-	// IsNewMesh means that the mesh has just been created, so a missing InitiatorFile has not been lost.
-	IsNewMesh bool
-	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
-	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
-	// FindUnhealthyTime returns since when a remote site is unhealthy for service, unlike another, or 0. Advance calls it, unless it is nil.
-	FindUnhealthyTime func(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time
-	// SelectPath returns a live path to site, or has one found for a later call. Advance calls it, unless it is nil.
-	SelectPath func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool)
-	// OnDenial receives the refusal of a new flow that a policy denies, which the table never has. Advance calls it, unless it is nil.
+	// Adapter serves the sites whose wire version precedes wire.GroupVersion. It may be nil.
+	Adapter PeerAdapter
+	// OnDenial receives the refusal of a new flow that a policy denies. Advance calls it, unless it is nil.
 	OnDenial func(flow.Event)
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
@@ -76,51 +58,54 @@ type Options struct {
 
 // Forwarder moves packets between a Device and the mesh.
 type Forwarder struct {
-	options        Options
-	config         atomic.Pointer[rib.Table]
-	isLANOpen      atomic.Bool // see Advance
-	hasLostRecords atomic.Bool // see originDoubt
-	ports          [mesh.MaxUplinks]atomic.Pointer[port]
-	uplinks        [mesh.MaxUplinks]uplinkState
-	cache          *flowCache
-	connections    *connectionSet
-	control        controlState
-	counters       counters
-	kernelDrops    kernelDrops
-	deviceOutput   deviceOutput
-	validation     validationState
+	options  Options
+	readTime func() mesh.Time // the core's clock, by which connections and groups age
+	config   atomic.Pointer[config.Config]
+	routes   atomic.Pointer[rib.Table] // see getRoutes
+	// connections is nil until Attach, which precedes isLANOpen.
+	connections  atomic.Pointer[conntrack.Table]
+	isLANOpen    atomic.Bool // see Advance
+	defaultLAN   lan
+	ports        [mesh.MaxUplinks]atomic.Pointer[port]
+	uplinks      [mesh.MaxUplinks]uplinkState
+	core         coreState
+	held         heldFlows
+	refusals     refusalReporter
+	copies       copyStates
+	counters     counters
+	kernelDrops  kernelDrops
+	deviceOutput deviceOutput
+	validation   validationState
 
-	newEntries         workQueue[*entry]       // for Advance
-	divertedEntries    workQueue[*entry]       // for Advance; see entry.otherSender
-	establishedEntries workQueue[*entry]       // for Advance; see reportHandshake
-	contestedEntries   workQueue[*entry]       // for Advance; see reportLocalPacket
-	originAnswers      workQueue[originAnswer] // for Advance
-	cutOffNotices      workQueue[cutOffNotice] // for Advance
-	decidedEntries     workQueue[*entry]       // for the release goroutine
-	activatedPaths     workQueue[activePath]   // for the discovery goroutine
-	discoverySignal    chan struct{}
-	releaseSignal      chan struct{}
-	paddingPaths       chan mesh.Path
-	workers            sync.WaitGroup
-	stopWorkers        context.CancelFunc
+	requests        workQueue[request]    // for Advance
+	activatedPaths  workQueue[activePath] // for the discovery goroutine
+	discoverySignal chan struct{}
+	paddingPaths    chan mesh.Path
+	workers         sync.WaitGroup
+	stopWorkers     context.CancelFunc
 }
 
-// Start returns a running Forwarder, which owns options.Device. It only relays until Advance permits more.
+// Start returns a running Forwarder, which owns options.Device. It only relays until Attach and Advance permit more.
 func Start(options Options) *Forwarder {
-	options.MaxFlows = cmp.Or(options.MaxFlows, DefaultMaxFlows)
+	f, ctx := startWorkers(options, clock.Read)
+	f.workers.Go(func() { f.runExpiry(ctx) })
+	return f
+}
+
+// startWorkers starts the goroutines that move packets. The context ends at Close.
+func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, context.Context) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	ctx, stopWorkers := context.WithCancel(context.Background())
 	f := &Forwarder{
-		options: options, cache: newFlowCache(options.MaxFlows), stopWorkers: stopWorkers,
-		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1),
-		paddingPaths: make(chan mesh.Path, maxQueuedPadding),
+		options: options, readTime: readTime, defaultLAN: lan{segment: mesh.DefaultSegment, device: options.Device}, stopWorkers: stopWorkers,
+		discoverySignal: make(chan struct{}, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding),
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
-	f.initializeControl()
-	f.loadConnections()
-	f.loadInitiators()
-	f.config.Store(rib.NewStaticTable(options.Config))
+	f.held.initialize()
+	f.refusals.initialize()
+	f.config.Store(options.Config)
+	f.routes.Store(rib.NewStaticTable(options.Config))
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
 		f.workers.Go(func() { f.runScheduler(ctx, index) })
@@ -128,15 +113,12 @@ func Start(options Options) *Forwarder {
 	f.configureUplinks(options.Config)
 	f.reportUnusedDSCPRules()
 	for _, queue := range options.Device.Queues() {
-		f.workers.Go(func() { f.runEgress(queue) })
+		f.workers.Go(func() { f.runEgress(&f.defaultLAN, queue) })
 	}
-	for _, run := range []func(context.Context){
-		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runCutOffWriter, f.runConnectionWriter, f.runConnectionSync,
-		f.runInitiatorWriter, f.runInitiatorCopier, f.runInitiatorSync,
-	} {
+	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runValidation} {
 		f.workers.Go(func() { run(ctx) })
 	}
-	return f
+	return f, ctx
 }
 
 // SetUplinkSockets sets the sockets for an uplink's data packets, or none. The Forwarder sends on the first, and reads each in its
@@ -158,10 +140,7 @@ func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Soc
 // be closed before, and no other method but ReadStatistics may be called meanwhile or afterwards.
 func (f *Forwarder) Close() error {
 	err := f.options.Device.Close()
-	f.recordConnections(f.control.sweepQueue, f.newEntries.takeAll())
 	f.stopWorkers()
 	f.workers.Wait()
-	f.saveFinalCutOffs()
-	f.closeInitiatorFile()
 	return err
 }

@@ -5,11 +5,15 @@ import (
 	"os"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
@@ -29,23 +33,32 @@ type ingress struct {
 	reassembler reassembler
 
 	now         mesh.Time             // when the current batch was read
+	coreTime    mesh.Time             // the same by Forwarder.readTime
 	outerClass  ippacket.TrafficClass // of the current message
 	headersSize int                   // of each of its datagrams
 	buffers     [][]byte
 	packets     [][]byte // the filled prefixes of buffers, for the next write to the device
+	output      *lan     // of packets
 	received    Traffic
 	// receipts are those of the datagrams since that write. A datagram that is discarded for what it holds, such as
 	// a duplicate or a denied packet, counts too, because no other path would deliver it either.
 	receipts []datapath.Receipt
 
 	// The current datagram.
-	isFragment bool // and so was sent as Not-ECT
-	isCritical bool
+	header      ippacket.Header
+	flowHeader  wire.FlowHeader
+	isFragment  bool // and so was sent as Not-ECT
+	isCritical  bool
+	mayCoalesce bool
 
-	// The previous accepted packet of this batch.
-	lastSite  mesh.SiteID
-	lastTuple policy.FiveTuple
-	lastEntry *entry // nil for a packet that has no flow of its own
+	lastSender packetSender // has passed checkAddresses
+}
+
+// packetSender is what decides whether a packet's addresses are valid.
+type packetSender struct {
+	addressPair
+	site   mesh.SiteID
+	routes *rib.Table
 }
 
 func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
@@ -69,7 +82,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 			return
 		}
 		arrivals.startBatch(reader.IsDrained())
-		worker.lastSite, worker.now = 0, arrivals.readTime
+		worker.now, worker.coreTime = arrivals.readTime, f.readTime()
 		for _, message := range messages {
 			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
 			worker.outerClass = ippacket.TrafficClass(message.TrafficClass)
@@ -108,8 +121,7 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 	case route.IsProbe:
 		w.handleProbe(w.now, route, payload[deviceOffset:])
 		w.handleRateProbe(arrivalTime, route, payload[deviceOffset:])
-		w.handleOriginProbe(route, payload[deviceOffset:])
-		w.handleCutOffNotice(route, payload[deviceOffset:])
+		w.handleAdapterProbe(route, payload[deviceOffset:])
 		w.handleMarkProbe(route, payload[deviceOffset:])
 	default:
 		w.receiveData(route.Path, payload)
@@ -118,8 +130,8 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 
 // receiveData takes a device buffer that holds the payload of a datagram that is a sample of path.
 func (w *ingress) receiveData(path mesh.Path, buffer []byte) {
-	receipt, packetCount := w.opener.Receipt(), len(w.packets)
-	w.isCritical, w.isFragment = false, hasKind(buffer[deviceOffset:], kindFragment)
+	receipt := w.opener.Receipt()
+	w.isCritical, w.mayCoalesce, w.isFragment = false, true, hasKind(buffer[deviceOffset:], kindFragment)
 	if w.isFragment {
 		w.receiveFragment(path, buffer)
 	} else if !hasKind(buffer[deviceOffset:], kindPadding) {
@@ -130,7 +142,7 @@ func (w *ingress) receiveData(path mesh.Path, buffer []byte) {
 	}
 	receipt.IsCritical = w.isCritical
 	w.receipts = append(w.receipts, receipt)
-	if len(w.packets) > packetCount && !mayCoalesce(w.lastTuple) {
+	if !w.mayCoalesce {
 		w.flushPackets()
 	}
 }
@@ -145,18 +157,39 @@ func (w *ingress) receiveFragment(path mesh.Path, buffer []byte) {
 	}
 }
 
-// receivePacket takes a device buffer that holds an IP packet, with or without a duplicateHeader.
+// receivePacket takes a device buffer that holds an IP packet with its flow header.
 func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
-	var duplicated *duplicateHeader
-	if header, ok := parseDuplicateHeader(buffer[deviceOffset:]); ok {
-		if header.isCopy {
-			w.uplinks[w.uplink].copyBytes.Add(int64(len(buffer) - deviceOffset + datapath.GetOverhead(path) + w.headersSize))
-		}
-		duplicated, buffer = &header, buffer[header.getSize():]
+	if !w.isLANOpen.Load() {
+		w.countDrop(DropCatchingUp)
+		return
 	}
-	if w.acceptPacket(path, duplicated, buffer[deviceOffset:]) {
-		w.packets = append(w.packets, buffer)
+	packet, ok := w.parsePayload(path, buffer[deviceOffset:], &w.flowHeader)
+	if !ok || !w.header.Parse(packet) {
+		w.countDrop(DropMalformed)
+		return
 	}
+	if w.flowHeader.Role != wire.RoleOriginal {
+		w.uplinks[w.uplink].copyBytes.Add(int64(len(buffer) - deviceOffset + datapath.GetOverhead(path) + w.headersSize))
+	}
+	output := w.findLAN(w.flowHeader.Segment)
+	if output == nil {
+		w.countDrop(DropNoRoute)
+		return
+	}
+	if !w.acceptPacket(path, packet) {
+		return
+	}
+	if output != w.output {
+		w.switchOutput(output)
+	}
+	w.packets, w.mayCoalesce = append(w.packets, buffer[len(buffer)-deviceOffset-len(packet):]), mayCoalesce(w.header.Tuple)
+}
+
+// switchOutput writes the packets of the previous LAN. The current datagram's buffer becomes the first, so that no later one overwrites it.
+func (w *ingress) switchOutput(output *lan) {
+	index := len(w.packets)
+	w.flushPackets()
+	w.output, w.buffers[0], w.buffers[index] = output, w.buffers[index], w.buffers[0]
 }
 
 func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
@@ -167,87 +200,73 @@ func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 	}
 }
 
-// acceptPacket reports whether the site at the end of path may send packet to the local site, and accounts for it.
-// duplicated is nil if the packet was sent once.
-func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, packet []byte) bool {
-	if !w.isLANOpen.Load() {
-		w.countDrop(DropCatchingUp)
-		return false
-	}
-	var header ippacket.Header
-	if !header.Parse(packet) {
-		w.countDrop(DropMalformed)
-		return false
-	}
+// acceptPacket reports whether packet, which has w.header and w.flowHeader, must be delivered, and accounts for it.
+func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
+	header, flowHeader := &w.header, &w.flowHeader
 	if !w.isFragment {
 		outer := w.opener.ECNMonitor().ValidateField(w.now, ippacket.ReadTrafficClass(packet).ECN(), w.outerClass.ECN())
 		ippacket.DecapsulateECN(packet, outer)
 	}
-	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError && !header.IsOpening
-	if !isSameFlow && !w.acceptFlow(inferPaths(path, duplicated), &header, packet) {
+	routes := w.getRoutes(flowHeader.Segment)
+	if !w.checkAddresses(packetSender{getAddressPair(header), path.Site, routes}) {
 		return false
 	}
-	isFirst := duplicated == nil || w.acceptDuplicated(w.opener.DuplicateFilter(), w.lastEntry, *duplicated, len(packet))
-	if w.lastEntry != nil && !w.recordArrival(w.lastEntry, path.Site, &header, len(packet), isFirst) || !isFirst {
+	isFirst := !flowHeader.HasSequence || w.opener.DuplicateFilter().AcceptSequence(duplicate.Sequence(flowHeader.Sequence))
+	if flowHeader.HasSequence {
+		w.recordNumberedPacket(w.coreTime, header, flowHeader, isFirst, len(packet))
+	}
+	if !isFirst {
+		w.isCritical = w.isCriticalDuplicate(routes, header, flowHeader.Segment)
 		return false
 	}
 	// The remote host's MSS limits what the local host sends, which is the direction whose MTU this site knows.
 	if header.TCPFlags&ippacket.FlagSYN != 0 {
 		header.ClampMSS(packet, w.selectConnectionMTU(path))
 	}
-	w.received.addPacket(packet)
-	return true
+	tracked := conntrack.Packet{Time: w.coreTime, Segment: flowHeader.Segment, Routes: routes, Header: header, Data: packet, Size: len(packet)}
+	result := w.trackInbound(&tracked, path, flowHeader, w.answers)
+	w.isCritical = getPriority(routes, result.Policy) <= policy.LowestCriticalPriority
+	switch result.Verdict {
+	case conntrack.VerdictHold:
+		w.holdPacket(&tracked, &result, heldPacket{data: packet, header: *header, arrival: &arrival{path, *flowHeader}})
+	case conntrack.VerdictForward:
+		w.received.addPacket(packet)
+	}
+	return result.Verdict == conntrack.VerdictForward
 }
 
-// recordArrival notes a packet of e from sender, and returns false if e is denied. isFirst is false for a duplicate.
-func (w *ingress) recordArrival(e *entry, sender mesh.SiteID, header *ippacket.Header, packetSize int, isFirst bool) bool {
-	e.mutex.Lock()
-	w.isCritical = e.label.priority <= policy.LowestCriticalPriority
-	if isFirst {
-		e.activity.receivedBytes += uint64(packetSize)
-		if header.TCPFlags != 0 && e.recordSegmentLocked(header, &e.activity.remote, &e.activity.local) {
-			w.reportHandshake(e)
-		}
-	}
-	isDenied, isDiverted := e.isDenied, isFirst && e.otherSender == 0 && e.path.Site != sender && e.path.Site != 0
-	if isDiverted {
-		e.otherSender = sender
-	}
-	e.mutex.Unlock()
-	if isDiverted && w.divertedEntries.pushHostItem(e, e.owner, e.isCritical) {
-		w.options.Wake()
-	}
-	if isDenied && isFirst {
-		w.countDrop(DropDenied)
-	}
-	return !isDenied
+// isCriticalDuplicate reports whether a packet that is discarded as a duplicate belongs to a critical flow. It is a sample of that class.
+func (w *ingress) isCriticalDuplicate(routes *rib.Table, header *ippacket.Header, segment mesh.SegmentID) bool {
+	policyID, isKnown := w.Connections().FindPolicy(conntrack.NewKey(segment, header.Tuple.Reverse()))
+	return isKnown && getPriority(routes, policyID) <= policy.LowestCriticalPriority
 }
 
-// acceptFlow checks the addresses of a packet and looks up its flow.
-func (w *ingress) acceptFlow(paths forwardingPaths, header *ippacket.Header, packet []byte) bool {
-	active, path := w.config.Load(), paths.path
-	if !active.OwnsAddress(path.Site, header.Tuple.Source.Addr()) {
+// checkAddresses reports whether a site may send a packet to the local site, and otherwise counts a drop.
+func (w *ingress) checkAddresses(sender packetSender) bool {
+	switch {
+	case sender == w.lastSender:
+		return true
+	case sender.routes != nil && !sender.routes.OwnsAddress(sender.site, sender.source):
 		w.countDrop(DropForeignSource)
-		return false
-	}
-	if !active.OwnsAddress(w.options.Site, header.Tuple.Destination.Addr()) {
+	case sender.routes == nil || !sender.routes.OwnsAddress(w.options.Site, sender.destination):
 		w.countDrop(DropNoRoute)
-		return false
+	default:
+		w.lastSender = sender
+		return true
 	}
-	if header.IsICMPError && w.isErrorDenied(active, path.Site, header, packet) {
-		w.countDrop(DropDenied)
-		return false
+	return false
+}
+
+// trackInbound judges a packet that arrived on path, and does all that its result asks for but hold or deliver it.
+func (f *Forwarder) trackInbound(packet *conntrack.Packet, path mesh.Path, header *wire.FlowHeader, answers *transmitter) conntrack.Result {
+	result := f.Connections().TrackInbound(packet, path, header)
+	if result.Verdict != conntrack.VerdictForward || result.Request != conntrack.RequestNone {
+		f.handleExceptions(packet, &result, path.Site)
 	}
-	var e *entry
-	// The first packet can overtake its binding. The entry keeps the reply from opening a second flow.
-	if !header.IsLaterFragment && !header.IsICMPError {
-		e = w.ensureEntry(active, header.Tuple.Reverse(), header, paths)
-		if e == nil {
-			return false
-		}
+	if result.Verdict == conntrack.VerdictReset {
+		answers.sendReset(packet, &result.Key, path)
 	}
-	w.lastSite, w.lastTuple, w.lastEntry = path.Site, header.Tuple, e
-	return true
+	return result
 }
 
 // flushPackets writes the accepted packets to the device. If that refuses them, their paths count them as lost.
@@ -255,7 +274,7 @@ func (w *ingress) flushPackets() {
 	isDelivered := true
 	if len(w.packets) > 0 {
 		w.received.flushTo(&w.counters.received)
-		isDelivered = w.writeDevice(w.packets)
+		isDelivered = w.writeDevice(w.output, w.packets)
 	}
 	if isDelivered {
 		datapath.CountDeliveries(w.now, w.receipts)

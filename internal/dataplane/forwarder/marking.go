@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -60,36 +59,8 @@ func markCongestion(packet *scheduler.Packet) {
 	if packet.Route.IsTransit() {
 		packet.TrafficClass = ippacket.NewTrafficClass(packet.TrafficClass.DSCP(), ippacket.CE)
 	} else {
-		ippacket.SetECN(trimDuplicateHeader(packet.Payload), ippacket.CE)
+		ippacket.SetECN(packet.Payload[packet.HeaderSize:], ippacket.CE)
 	}
-}
-
-// labelSeed keeps a sender from choosing addresses or ports that share another's queue.
-var labelSeed = maphash.MakeSeed()
-
-// flowLabel is the part of a scheduler.Label that a flow's packets share.
-type flowLabel struct {
-	hostID, flowID uint64
-	priority       uint8
-}
-
-// newFlowLabel takes a tuple with the local address as its source.
-func newFlowLabel(tuple policy.FiveTuple, priority int) flowLabel {
-	hostID, flowID := maphash.Comparable(labelSeed, tuple.Source.Addr()), maphash.Comparable(labelSeed, tuple)
-	return flowLabel{hostID: hostID, flowID: flowID, priority: uint8(priority)}
-}
-
-func (l flowLabel) newPacketLabel(path mesh.Path, packet []byte) scheduler.Label {
-	return scheduler.Label{
-		Route: datapath.Route{Path: path, Priority: l.priority}, HostID: l.hostID, FlowID: l.flowID,
-		TrafficClass: ippacket.ReadTrafficClass(packet),
-	}
-}
-
-// sendPacket schedules an IP packet of a local flow.
-func (t *transmitter) sendPacket(path mesh.Path, label flowLabel, packet []byte) {
-	packetLabel := label.newPacketLabel(path, packet)
-	t.schedulePayload(&packetLabel, packet)
 }
 
 // addTransit adds a relayed packet. A relay cannot see hosts or flows, so it is fair between senders and their destinations.

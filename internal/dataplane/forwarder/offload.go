@@ -46,16 +46,16 @@ type deviceOutput struct {
 	errorLog            rate.Sometimes
 }
 
-// writeDevice delivers packets to the local site. The device coalesces those of one call, and may reorder buffers.
+// writeDevice delivers packets to the hosts of output. The device coalesces those of one call, and may reorder buffers.
 // It returns false if the device refused them all.
-func (f *Forwarder) writeDevice(buffers [][]byte) (isDelivered bool) {
+func (f *Forwarder) writeDevice(output *lan, buffers [][]byte) (isDelivered bool) {
 	if len(buffers) > 1 && f.deviceOutput.isCoalescingRefused.Load() {
 		for index := range buffers {
-			isDelivered = f.writeDevice(buffers[index:index+1]) || isDelivered
+			isDelivered = f.writeDevice(output, buffers[index:index+1]) || isDelivered
 		}
 		return isDelivered
 	}
-	writtenSize, err := f.options.Device.Write(buffers, deviceOffset)
+	writtenSize, err := output.device.Write(buffers, deviceOffset)
 	if err == nil {
 		return true
 	}

@@ -2,32 +2,24 @@ package forwarder
 
 import (
 	"encoding/binary"
-	"slices"
 
-	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-// payloadKind is the first byte of a decrypted payload. An IP packet starts with 0x4 or 0x6 in the upper four bits.
+// payloadKind is the first byte of a decrypted payload. The wire.FlowHeader of an IP packet has the first bit set.
 //
 //	padding:  kind, zeros
-//	fragment: kind, packet ID (4), packet size (2), fragment count (1), fragment index (1), data
+//	fragment: kind, packet ID (4), packet size (2), fragment count (1), fragment index (1), data; the packet includes its wire.FlowHeader
 //	query:    kind, round ID (4)
 //	answer:   kind, round ID (4), size of the largest datagram since the previous query (2)
 //	rate probe:  kind, send time (8)
 //	rate answer: kind, that send time (8), its arrival time (8), expected and received data packets of the path (4 each)
-//	original, copy: kind, sequence number (4), IP packet; as a whole, it may be the packet of fragments
 //	mark query:  kind, set of DSCPs (8)
 //	mark answer: kind, those of them that arrive (8), the others (8), 1 if the ECN field is invalid (1)
-//	announcing original, announcing copy: kind, sequence number (4), the other one's relay (4) and uplinks (4), IP packet
-//	origin query, origin answer: kind, the tuple as the asker sends it (37), policy (4), origin (1)
-//	cut-off notice: kind, the tuple as its sender's LAN sends it (37), the initiator's site (4)
 //
-// All queries, rate probes, their answers, notices and the padding that probes a size travel on a datapath.Route with IsProbe.
+// All queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
 type payloadKind byte
 
 const (
@@ -37,108 +29,22 @@ const (
 	kindAnswer
 	kindRateProbe
 	kindRateAnswer
-	kindOriginal
-	kindCopy
+	_ // 6 and 7, and 10 to 14, belong to the PeerAdapter.
+	_
 	kindMarkQuery
 	kindMarkAnswer
-	kindAnnouncingOriginal
-	kindAnnouncingCopy
-	kindOriginQuery
-	kindOriginAnswer
-	kindCutOffNotice
 
-	duplicateHeaderSize  = 5
-	fragmentHeaderSize   = 9
-	querySize            = 5
-	answerSize           = 7
-	rateProbeSize        = 9
-	rateAnswerSize       = 25
-	markQuerySize        = 9
-	markAnswerSize       = 18
-	announcingHeaderSize = 13
-	originProbeSize      = 43
-	cutOffNoticeSize     = 42
+	fragmentHeaderSize = 9
+	querySize          = 5
+	answerSize         = 7
+	rateProbeSize      = 9
+	rateAnswerSize     = 25
+	markQuerySize      = 9
+	markAnswerSize     = 18
 )
 
 func hasKind(payload []byte, kind payloadKind) bool {
 	return len(payload) > 0 && payloadKind(payload[0]) == kind
-}
-
-// duplicateHeader precedes an IP packet that is sent on two paths.
-type duplicateHeader struct {
-	sequence duplicate.Sequence
-	isCopy   bool
-	// If isAnnouncing, otherPath is the path of the other of the two packets, as the sender sees it. Its Site is not sent.
-	isAnnouncing bool
-	otherPath    mesh.Path
-}
-
-func (h *duplicateHeader) getSize() int {
-	if h.isAnnouncing {
-		return announcingHeaderSize
-	}
-	return duplicateHeaderSize
-}
-
-func appendDuplicated(buffer []byte, header duplicateHeader, packet []byte) []byte {
-	kind := kindOriginal
-	if header.isAnnouncing {
-		kind = kindAnnouncingOriginal
-	}
-	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(kind)+encodeBool(header.isCopy)), uint32(header.sequence))
-	if path := header.otherPath; header.isAnnouncing {
-		buffer = binary.BigEndian.AppendUint32(buffer, uint32(path.Relay))
-		buffer = append(buffer, byte(path.Local), byte(path.Remote), byte(path.RelayIn), byte(path.RelayOut))
-	}
-	return append(buffer, packet...)
-}
-
-func parseDuplicateHeader(payload []byte) (header duplicateHeader, ok bool) {
-	header.isCopy = hasKind(payload, kindCopy) || hasKind(payload, kindAnnouncingCopy)
-	header.isAnnouncing = hasKind(payload, kindAnnouncingOriginal) || hasKind(payload, kindAnnouncingCopy)
-	if len(payload) < header.getSize() || !header.isCopy && !header.isAnnouncing && !hasKind(payload, kindOriginal) {
-		return duplicateHeader{}, false
-	}
-	header.sequence = duplicate.Sequence(binary.BigEndian.Uint32(payload[1:]))
-	if !header.isAnnouncing {
-		return header, true
-	}
-	header.otherPath = mesh.Path{
-		Relay: mesh.SiteID(binary.BigEndian.Uint32(payload[5:])), Local: mesh.UplinkIndex(payload[9]), Remote: mesh.UplinkIndex(payload[10]),
-		RelayIn: mesh.UplinkIndex(payload[11]), RelayOut: mesh.UplinkIndex(payload[12]),
-	}
-	return header, slices.Max(payload[9:announcingHeaderSize]) < mesh.MaxUplinks
-}
-
-// trimDuplicateHeader returns the IP packet of a local flow's payload.
-func trimDuplicateHeader(payload []byte) []byte {
-	if header, ok := parseDuplicateHeader(payload); ok {
-		return payload[header.getSize():]
-	}
-	return payload
-}
-
-// originProbe is a query for the origin of a flow, or its answer.
-type originProbe struct {
-	kind   payloadKind
-	key    flow.TupleKey
-	origin origin
-	policy policy.ID // of the flow at the site that answers
-}
-
-func encodeOriginProbe(probe originProbe) []byte {
-	buffer, _ := binary.Append([]byte{byte(probe.kind)}, binary.BigEndian, probe.key) // fails only for a type without a fixed size
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(probe.policy)), byte(probe.origin))
-}
-
-func parseOriginProbe(payload []byte) (originProbe, bool) {
-	if len(payload) != originProbeSize || !hasKind(payload, kindOriginQuery) && !hasKind(payload, kindOriginAnswer) {
-		return originProbe{}, false
-	}
-	probe := originProbe{kind: payloadKind(payload[0]), origin: origin(payload[originProbeSize-1])}
-	probe.policy = policy.ID(binary.BigEndian.Uint32(payload[originProbeSize-5:]))
-	_, err := binary.Decode(payload[1:], binary.BigEndian, &probe.key)
-	return probe, err == nil
 }
 
 // fragmentHeader is what all fragments of one packet have in common.

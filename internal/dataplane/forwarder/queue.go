@@ -17,17 +17,17 @@ type workQueue[Item any] struct {
 
 // pushItem is pushHostItem for an item that is charged to no host.
 func (q *workQueue[Item]) pushItem(item Item, isCritical bool) (wasEmpty bool) {
-	return q.pushHostItem(item, nil, isCritical)
+	return q.pushHostItem(item, 0, isCritical)
 }
 
 // pushHostItem reports whether the queue was empty, in which case the receiver must be woken.
-func (q *workQueue[Item]) pushHostItem(item Item, owner *host, isCritical bool) (wasEmpty bool) {
+func (q *workQueue[Item]) pushHostItem(item Item, hostID uint64, isCritical bool) (wasEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if isCritical {
-		q.critical.pushItem(item, owner)
+		q.critical.pushItem(item, hostID)
 	} else {
-		q.other.pushItem(item, owner)
+		q.other.pushItem(item, hostID)
 	}
 	q.itemCount++
 	return q.itemCount == 1
@@ -55,31 +55,31 @@ func (q *workQueue[Item]) takeAll() []Item {
 
 // roundRobinQueue is a FIFO queue for each host. The zero value is empty.
 type roundRobinQueue[Item any] struct {
-	itemsByHost map[*host][]Item
-	hosts       []*host // the keys of itemsByHost, in the order of service
+	itemsByHost map[uint64][]Item
+	hosts       []uint64 // the keys of itemsByHost, in the order of service
 }
 
-func (q *roundRobinQueue[Item]) pushItem(item Item, owner *host) {
+func (q *roundRobinQueue[Item]) pushItem(item Item, hostID uint64) {
 	if q.itemsByHost == nil {
-		q.itemsByHost = make(map[*host][]Item)
+		q.itemsByHost = make(map[uint64][]Item)
 	}
-	waiting := q.itemsByHost[owner]
+	waiting := q.itemsByHost[hostID]
 	if len(waiting) == 0 {
-		q.hosts = append(q.hosts, owner)
+		q.hosts = append(q.hosts, hostID)
 	}
-	q.itemsByHost[owner] = append(waiting, item)
+	q.itemsByHost[hostID] = append(waiting, item)
 }
 
 // moveItems appends to items until it has maxCount elements or q is empty.
 func (q *roundRobinQueue[Item]) moveItems(items []Item, maxCount int) []Item {
 	for len(items) < maxCount && len(q.hosts) > 0 {
-		owner := q.hosts[0]
-		waiting := q.itemsByHost[owner]
+		hostID := q.hosts[0]
+		waiting := q.itemsByHost[hostID]
 		items, q.hosts = append(items, waiting[0]), q.hosts[1:]
 		if len(waiting) == 1 {
-			delete(q.itemsByHost, owner)
+			delete(q.itemsByHost, hostID)
 		} else {
-			q.itemsByHost[owner], q.hosts = waiting[1:], append(q.hosts, owner)
+			q.itemsByHost[hostID], q.hosts = waiting[1:], append(q.hosts, hostID)
 		}
 	}
 	return items

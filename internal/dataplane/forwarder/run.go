@@ -3,6 +3,7 @@ package forwarder
 import (
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -12,6 +13,7 @@ import (
 type packetRun struct {
 	output  *transmitter
 	packets []labeledPayload
+	buffer  []byte // holds the payloads of local packets, with their headers
 }
 
 type labeledPayload struct {
@@ -21,10 +23,15 @@ type labeledPayload struct {
 
 // addPayload retains payload until the next schedulePayloads.
 func (r *packetRun) addPayload(label scheduler.Label, payload []byte) {
-	if len(r.packets) > 0 && r.packets[0].label.Route != label.Route {
+	r.selectRoute(&label.Route)
+	r.packets = append(r.packets, labeledPayload{label, payload})
+}
+
+// selectRoute schedules the collected payloads unless they have route.
+func (r *packetRun) selectRoute(route *datapath.Route) {
+	if len(r.packets) > 0 && r.packets[0].label.Route != *route {
 		r.schedulePayloads()
 	}
-	r.packets = append(r.packets, labeledPayload{label, payload})
 }
 
 // schedulePayloads is transmitter.schedulePayload for each collected payload.
@@ -32,7 +39,7 @@ func (r *packetRun) schedulePayloads() {
 	for packets := r.packets; len(packets) > 0; {
 		admittedCount := r.output.admitPrefix(packets)
 		for index := range admittedCount {
-			r.output.sendPayload(packets[index].label.Route, packets[index].label.TrafficClass, packets[index].payload)
+			r.output.sendLabeled(&packets[index].label, packets[index].payload)
 		}
 		if admittedCount == 0 { // The others would queue behind the first.
 			for index := range packets {
@@ -42,7 +49,7 @@ func (r *packetRun) schedulePayloads() {
 		}
 		packets = packets[admittedCount:]
 	}
-	r.packets = r.packets[:0]
+	r.packets, r.buffer = r.packets[:0], r.buffer[:0]
 }
 
 func (r *packetRun) flush() {

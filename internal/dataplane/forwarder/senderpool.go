@@ -38,7 +38,7 @@ func (s *batchSender) sendPackets(packets []*scheduler.Packet) {
 		if packet.Route.IsTransit() {
 			output = s.transit
 		}
-		output.sendPayload(packet.Route, packet.TrafficClass, packet.Payload)
+		output.sendLabeled(&packet.Label, packet.Payload)
 	}
 	s.local.flush()
 	s.transit.flush()

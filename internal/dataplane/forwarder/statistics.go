@@ -91,12 +91,12 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	c := &f.counters
 	statistics := Statistics{
 		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
-		Copies: f.ReadTotalCopies(), FlowCount: f.cache.countEntries(), ShaperRates: make(map[string]units.Rate),
+		Copies: f.ReadTotalCopies(), FlowCount: f.countConnections(), ShaperRates: make(map[string]units.Rate),
 	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
 	}
-	for index, uplink := range listUplinks(f.config.Load().Config, f.options.Site) {
+	for index, uplink := range listUplinks(f.config.Load(), f.options.Site) {
 		drops, shaperRate := f.uplinks[index].readStatistics()
 		statistics.Drops[DropUplinkQueue] += drops.Uplink
 		statistics.Drops[DropRateLimit] += drops.Path

@@ -28,7 +28,6 @@ type transmitter struct {
 
 	fragmentID uint32
 	scratch    []byte // for a fragment or padding
-	duplicated []byte // for a packet with its duplicateHeader
 
 	// The current route, which is zero if there is none.
 	route           datapath.Route
@@ -61,7 +60,7 @@ func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
 	label.WireSize = t.getWireSize(len(payload))
 	uplink := &t.forwarder.uplinks[t.hop.Uplink]
 	if t.checkRoom() && uplink.admitPacket(t.routeTime, label) {
-		t.sendPayload(label.Route, label.TrafficClass, payload)
+		t.sendLabeled(label, payload)
 		return
 	}
 	t.sendMessage() // so that payload cannot overtake it
@@ -84,8 +83,18 @@ func (t *transmitter) getWireSize(payloadSize int) int {
 	return header.count * (header.getDataSize() + fragmentHeaderSize + overhead)
 }
 
+// sendLabeled is sendPayload for a local or transit packet, which it counts.
+func (t *transmitter) sendLabeled(label *scheduler.Label, payload []byte) {
+	if t.sendPayload(label.Route, label.TrafficClass, payload) {
+		t.queued.addPacket(payload[label.HeaderSize:])
+	} else {
+		t.countUnusableRoute()
+	}
+}
+
 // sendPayload bypasses the scheduler. It sends payload, which it does not retain, at the next flush at the latest.
-func (t *transmitter) sendPayload(route datapath.Route, class ippacket.TrafficClass, payload []byte) {
+// It returns false if route is unusable.
+func (t *transmitter) sendPayload(route datapath.Route, class ippacket.TrafficClass, payload []byte) bool {
 	isQueued := t.selectRoute(route)
 	if isQueued && len(payload)+t.hop.Overhead > t.maxDatagramSize {
 		// Reassembly would lose the mark of one fragment, so the underlay must drop it instead.
@@ -95,14 +104,7 @@ func (t *transmitter) sendPayload(route datapath.Route, class ippacket.TrafficCl
 		t.selectClass(class)
 		isQueued = t.appendDatagram(payload)
 	}
-	switch {
-	case !isQueued:
-		t.countUnusableRoute()
-	case route.IsTransit():
-		t.queued.addPacket(payload)
-	default:
-		t.queued.addPacket(trimDuplicateHeader(payload))
-	}
+	return isQueued
 }
 
 // isCounted reports whether the payloads of the current route count as traffic or drops. Copies have their own counters.

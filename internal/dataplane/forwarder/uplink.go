@@ -52,9 +52,9 @@ func (f *Forwarder) configureUplinks(active *config.Config) {
 // getPathCapacity returns the download rate of the remote uplink of path, unless the local uplink is no faster.
 func (f *Forwarder) getPathCapacity(path mesh.Path) scheduler.PathCapacity {
 	active := f.config.Load()
-	remote := listUplinks(active.Config, path.Site)[path.Remote]
+	remote := listUplinks(active, path.Site)[path.Remote]
 	rate := cmp.Or(remote.DownloadCapacity, remote.Capacity)
-	if rate >= listUplinks(active.Config, f.options.Site)[path.Local].Capacity {
+	if rate >= listUplinks(active, f.options.Site)[path.Local].Capacity {
 		return scheduler.PathCapacity{}
 	}
 	return scheduler.PathCapacity{Rate: rate, IsLowerBound: remote.DownloadCapacity == 0}

@@ -116,7 +116,7 @@ func (f *Forwarder) reportUnmarkedPath(path mesh.Path, blocked marking.DSCPSet, 
 	if site := active.Site(path.Site); site != nil {
 		f.validation.log.Do(func() {
 			f.options.Logger.Warn("a path does not deliver some marks, so packets are sent without them",
-				"site", site.Name, "uplink", listUplinks(active.Config, f.options.Site)[path.Local].Name,
+				"site", site.Name, "uplink", listUplinks(active, f.options.Site)[path.Local].Name,
 				"dscps", slices.Collect(blocked.All()), "ecn", hasDisabledECN)
 		})
 	}

@@ -19,6 +19,8 @@ type Label struct {
 	// WireSize is the number of bytes that the payload occupies on the uplink.
 	WireSize     int
 	TrafficClass ippacket.TrafficClass
+	// HeaderSize is the number of bytes of the payload that precede its IP packet.
+	HeaderSize uint8
 	// Transfer is set if the payload is a sealed datagram of the routing core (transfer.go).
 	Transfer *TransferHop
 }

@@ -1,0 +1,191 @@
+package forwarder
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// Unless stated otherwise, everything in this file runs on the core's goroutine.
+
+// FlowTable is the part of the flow.Table that a Forwarder uses.
+type FlowTable interface {
+	PathGroups() *pathgroup.Table
+	// RequestPlacement causes one call of Forwarder.HandlePlacement, at once or later.
+	RequestPlacement(now mesh.Time, class pathgroup.Class)
+}
+
+// ServiceHealth is what the routing core knows of the sites of services.
+type ServiceHealth interface {
+	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service.
+	HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Service) bool
+	// FindUnhealthyTime returns since when a remote site is unhealthy for service, unlike another, or 0.
+	FindUnhealthyTime(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time
+	// WatchServiceSite probes site until endTime, and reports whether it is known to be reachable and healthy for service.
+	WatchServiceSite(now, endTime mesh.Time, site mesh.SiteID, service mesh.ServiceID) bool
+}
+
+// coreState is the part of a Forwarder that only the core's goroutine uses.
+type coreState struct {
+	FlowTable
+	ServiceHealth
+	probes *transmitter
+
+	pendingByClass map[pathgroup.Class][]request // oldest first
+	heldByQuery    map[mesh.ConnectionKey]*heldFlow
+	fastGroups     map[pathgroup.Handle]mesh.Time // see splitConnection
+	reviewTime     mesh.Time                      // of the next reviewServiceSites and reviewFastGroups
+}
+
+// Attach connects the forwarder to the routing core, and restores the connections of options.Memory. It sets options.Site and options.Groups.
+// It must precede every other call on the core's goroutine.
+func (f *Forwarder) Attach(now mesh.Time, flows FlowTable, services ServiceHealth, options conntrack.Options) {
+	f.core = coreState{
+		FlowTable: flows, ServiceHealth: services, probes: f.newTransmitter(nil), pendingByClass: make(map[pathgroup.Class][]request),
+		heldByQuery: make(map[mesh.ConnectionKey]*heldFlow), fastGroups: make(map[pathgroup.Handle]mesh.Time),
+	}
+	options.Site, options.Groups = f.options.Site, flows.PathGroups().Directory()
+	f.connections.Store(conntrack.NewTable(now, options))
+	for group := range flows.PathGroups().Groups() {
+		for member := range group.Members() {
+			f.HandleGroupEvent(&pathgroup.Event{Kind: pathgroup.EventJoined, Group: group, Member: member})
+		}
+	}
+}
+
+// Connections returns the connection table, or nil before Attach. It is safe for concurrent use.
+func (f *Forwarder) Connections() *conntrack.Table { return f.connections.Load() }
+
+// countConnections is safe for concurrent use.
+func (f *Forwarder) countConnections() int {
+	if connections := f.Connections(); connections != nil {
+		return connections.CountConnections()
+	}
+	return 0
+}
+
+// Advance takes over the core's routes, and serves the requests of the data plane. It must be called at the end of each wake-up.
+//
+// While isCatchingUp, the active version may lack a denial or a revocation that the gateway once applied,
+// so no packet passes to or from the LAN (P2). It must not become true again.
+func (f *Forwarder) Advance(now mesh.Time, active *rib.Table, isCatchingUp bool) {
+	if previous := f.config.Swap(active.Config); previous != active.Config {
+		f.configureUplinks(active.Config)
+		if f.isLANOpen.Load() && hasGainedPrefix(previous, active.Config, f.options.Site) {
+			f.Connections().NoteTakeover(now)
+		}
+	}
+	if f.updateRoutes(active) {
+		f.Connections().NoteRouteChange(now)
+		f.releasePendingFlows()
+	}
+	if !isCatchingUp && !f.isLANOpen.Load() {
+		f.Connections().OpenLAN(now)
+		f.isLANOpen.Store(true) // last, so that no packet is judged by the previous version
+	}
+	f.serveRequests(now)
+	f.publishDenials()
+	if now >= f.core.reviewTime {
+		f.core.reviewTime = now.Add(reviewInterval)
+		f.Connections().ReviewServiceSites(now, func(site conntrack.ServiceSite, startTime mesh.Time) conntrack.SiteHealth {
+			return f.readSiteHealth(now, site, startTime)
+		})
+		f.reviewFastGroups(now)
+	}
+}
+
+func hasGainedPrefix(previous, active *config.Config, id mesh.SiteID) bool {
+	before, after := previous.Site(id), active.Site(id)
+	return before != nil && after != nil &&
+		slices.ContainsFunc(after.Prefixes, func(prefix netip.Prefix) bool { return !slices.Contains(before.Prefixes, prefix) })
+}
+
+// HandleGroupEvent implements flow.Forwarder.
+func (f *Forwarder) HandleGroupEvent(event *pathgroup.Event) {
+	connections := f.Connections()
+	switch member := event.Member; {
+	case event.Kind == pathgroup.EventAnswered:
+		f.applyAnswer(event)
+	case member == nil || member.Key.IsZero():
+	case event.Kind == pathgroup.EventLeft:
+		var group pathgroup.Handle
+		if other := f.core.PathGroups().FindMemberByTuple(member.Key); other != nil {
+			group = other.Group().Handle
+		}
+		connections.SetMemberGroup(member.Key, group)
+	case !member.IsForwarded:
+		connections.SetMemberGroup(member.Key, event.Group.Handle)
+	case event.Kind == pathgroup.EventSplit:
+		if routes := f.getRoutes(member.Key.Segment); routes != nil {
+			connections.ApplySplit(routes, event)
+		}
+		if event.Group.IsOwned {
+			f.core.fastGroups[event.Group.Handle] = event.Time
+		}
+	}
+}
+
+// AnswerQuery implements flow.Forwarder.
+func (f *Forwarder) AnswerQuery(now mesh.Time, site mesh.SiteID, key mesh.ConnectionKey) (wire.TupleAnswer, pathgroup.Handle) {
+	routes := f.getRoutes(key.Segment)
+	if routes == nil {
+		return wire.TupleAnswer{}, 0
+	}
+	return f.Connections().AnswerQuery(now, routes, site, key)
+}
+
+const (
+	reviewInterval = 30 * time.Millisecond
+	// maxHealthReportDelay is how long a site's first packets may precede the report that it is unhealthy.
+	maxHealthReportDelay = 1500 * time.Millisecond
+	// minSeparateFailoverDelay tells sites with hosts of their own, which a connection cannot survive leaving, from the gateways of one LAN.
+	minSeparateFailoverDelay = time.Second
+	// minWatchTime lets the probes of a site that had no packets be answered.
+	minWatchTime = 300 * time.Millisecond
+)
+
+// readSiteHealth judges a site whose mirrors have carried the packets of a service since startTime.
+func (f *Forwarder) readSiteHealth(now mesh.Time, site conntrack.ServiceSite, startTime mesh.Time) conntrack.SiteHealth {
+	var service *config.Service
+	if routes := f.getRoutes(site.Segment); routes != nil {
+		service = routes.Service(site.Service)
+	}
+	if service == nil {
+		return conntrack.SiteHealthy
+	}
+	// A site that was not probed counts as silent, so it is judged only once it has been probed for the failover delay.
+	if now.Sub(startTime) < max(service.FailoverDelay, minWatchTime) {
+		f.core.WatchServiceSite(now, now.Add(time.Second), site.Site, service.ID)
+	} else if f.core.HasLeftService(now, site.Site, service) {
+		return conntrack.SiteDeparted
+	}
+	switch unhealthyTime := f.core.FindUnhealthyTime(now, site.Site, service); {
+	case unhealthyTime == 0:
+		return conntrack.SiteHealthy
+	case service.FailoverDelay >= minSeparateFailoverDelay && now.Sub(max(unhealthyTime, startTime)) < maxHealthReportDelay:
+		return conntrack.SiteUnhealthy
+	}
+	return conntrack.SiteReplaced
+}
+
+func (f *Forwarder) runExpiry(ctx context.Context) {
+	for waitForRound(ctx, true, time.Second, nil) {
+		f.expireState(f.readTime())
+	}
+}
+
+// expireState ends idle connections. It runs once a second in a goroutine of its own, because a hub ends 200,000 at a time.
+func (f *Forwarder) expireState(now mesh.Time) {
+	if f.isLANOpen.Load() {
+		f.Connections().Expire(now)
+	}
+	f.reviewCopies(now)
+}
