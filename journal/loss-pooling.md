@@ -34,3 +34,17 @@ its own trunk. Instead each member's losses are capped near the common rate, rep
 - **One confidence level for latency.** Under 25 ms of jitter, payment's mean is 100 ms against a limit of 80, with a
   deviation of 35. Proving that took up to 3.6 s (p99 1.7 to 2.3 s; 457 gateways, three seeds). A more sensitive jitter
   test changed nothing. Using the plain mean once the path has clearly changed gave p99 1.3 to 1.4 s.
+
+## A trunk's loss was blamed on the hub's uplink
+
+In the herding test without redundancy, the slowest calls ran between two branches and needed 0.9 s to see 5% loss in their own samples. The first guess was
+that the window's clean samples diluted the loss. A trace showed otherwise: the relay in their region knew of the loss after 0.3 s, but reported it as its uplink's,
+which says nothing about a path between branches. Each of its threads tested the uplink against its own peers alone, a thread without peers in the region could never
+clear it, and the worst estimate won. Now the threads add up their counts for that test, and a branch behind the trunk is told at once when the blame moves to it.
+
+| Simulated, 162 gateways, seeds 1 to 12 | Critical p99 in ms: mean, worst | p50: mean |
+|---|--:|--:|
+| Before | 1,140, 1,399 | 525 |
+| With the counts of all threads | 1,030, 1,164 | 577 |
+
+The median is slower, because an alternative to a blamed trunk is cleared by the samples of one route, and not by those of a whole uplink.

@@ -15,6 +15,7 @@
 package estimator
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -47,6 +48,7 @@ type Estimator struct {
 
 	hasFaults      bool      // some local group has a valid estimate
 	siteLoss       float32   // the highest lower bound among the pooled estimates that are reported
+	trunkLoss      float32   // likewise, among those of trunks
 	hasLoss        bool      // one of them is of loss
 	maxLossPercent float64   // the highest lower bound among those
 	lossStartTime  mesh.Time // when the latest of those began
@@ -61,6 +63,8 @@ type uplinkGroups struct {
 	localRoute    *route        // the paths that do not cross the trunk; nil if there have been none
 	reportedTrunk groupEstimate // from a relay behind the same trunk
 	pooled        linkEstimates // the worst of uplink and trunk here and in the other shards
+
+	isBlamedByAnyShard bool // before the packets of all shards were compared; false without other shards
 
 	trunkQueue, localQueue queueGroup    // of the paths that cross the trunk, and of the others
 	dataQueue              groupEstimate // see SetDataQueue
@@ -104,7 +108,7 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 	if e.maxLossPercent > maxNoiseBound+backgroundLossPercent {
 		queueScore = lossyQueueScore
 	}
-	e.hasFaults, e.hasLoss, e.siteLoss, e.maxLossPercent = false, false, 0, 0
+	e.hasFaults, e.hasLoss, e.siteLoss, e.trunkLoss, e.maxLossPercent = false, false, 0, 0, 0
 	for index := range e.uplinks {
 		groups := &e.uplinks[index]
 		if len(groups.routes) == 0 {
@@ -152,31 +156,51 @@ func (e *Estimator) updateLoss(now mesh.Time, groups *uplinkGroups) {
 	updateGroup(&groups.trunk)
 	updateGroup(&groups.uplink)
 
-	// The uplink is to blame only if the paths on both sides of the trunk lose packets.
-	estimate := &groups.uplink.estimate
-	isContradictedBy := func(group *lossGroup) bool {
-		groupRuns := group.series.sumRuns(now, maxReportedAge)
-		return groupRuns[estimate.span].countLoss().contradicts(estimate.Mean)
-	}
-	if estimate.isValid(now) &&
-		(isContradictedBy(&groups.trunk) || groups.localRoute != nil && isContradictedBy(&groups.localRoute.lossGroup) ||
-			groups.countOtherRoutes(now, estimate.span).contradicts(estimate.Mean)) {
+	if estimate := &groups.uplink.estimate; estimate.isValid(now) && new(groups.countParts(now)).contradict(estimate) {
 		*estimate = groupEstimate{}
 	}
 }
 
-// countOtherRoutes returns the packets in span of all routes but the one with the most losses, which a remote trunk may explain.
-func (u *uplinkGroups) countOtherRoutes(now mesh.Time, span int) lossCount {
-	var total, worst lossCount
-	for _, existing := range u.routes {
-		routeRuns := existing.series.sumRuns(now, maxReportedAge)
-		packets := routeRuns[span].countLoss()
-		total = lossCount{total.count + packets.count, total.lostCount + packets.lostCount}
-		if packets.lostCount > worst.lostCount {
-			worst = packets
+// uplinkParts holds the packets, by span, of three sets of an uplink's paths. The uplink is to blame only if each of them loses packets.
+type uplinkParts [spanCount][partCount]lossCount
+
+const (
+	partTrunk = iota
+	partLocalRoute
+	// partOtherRoutes has all routes but the one with the most losses, which a remote trunk may explain.
+	partOtherRoutes
+	partCount
+)
+
+func (p *uplinkParts) add(other *uplinkParts) {
+	for span := range p {
+		for part := range p[span] {
+			p[span][part].add(other[span][part])
 		}
 	}
-	return lossCount{total.count - worst.count, total.lostCount - worst.lostCount}
+}
+
+func (p *uplinkParts) contradict(estimate *groupEstimate) bool {
+	return slices.ContainsFunc(p[estimate.span][:], func(packets lossCount) bool { return packets.contradicts(estimate.Mean) })
+}
+
+func (u *uplinkGroups) countParts(now mesh.Time) (parts uplinkParts) {
+	var worst [spanCount]lossCount
+	for _, existing := range u.routes {
+		routeRuns := existing.series.sumRuns(now, maxReportedAge)
+		for span := range routeRuns {
+			packets, side := routeRuns[span].countLoss(), partTrunk
+			if existing == u.localRoute {
+				side = partLocalRoute
+			}
+			parts[span][side].add(packets)
+			if packets.lostCount > worst[span].lostCount {
+				packets, worst[span] = worst[span], packets
+			}
+			parts[span][partOtherRoutes].add(packets)
+		}
+	}
+	return parts
 }
 
 func (u *uplinkGroups) findRoute(localTrunk, remoteTrunk Trunk) *route {

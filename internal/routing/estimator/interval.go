@@ -94,6 +94,10 @@ type lossCount struct {
 	count, lostCount float32
 }
 
+func (c *lossCount) add(other lossCount) {
+	c.count, c.lostCount = c.count+other.count, c.lostCount+other.lostCount
+}
+
 func (s *samples) countLoss() lossCount {
 	return lossCount{min(s.loss[Inbound].count, s.loss[Outbound].count), max(s.loss[Inbound].total, s.loss[Outbound].total)}
 }

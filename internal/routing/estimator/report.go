@@ -27,7 +27,7 @@ const packetCountUnit = 16
 
 // reportSummary holds the lower bounds in the latest reports that a path carried.
 type reportSummary struct {
-	siteLoss, routeLoss, queueDelayMs float32
+	siteLoss, trunkLoss, routeLoss, queueDelayMs float32
 }
 
 // AppendReports appends the local estimates that concern the remote site of the path, for a probe that is sent at now.
@@ -73,6 +73,7 @@ func (p *Path) visitReports(now mesh.Time, visit func(kind wire.ReportKind, upli
 			addReport(wire.ReportTrunkLoss, index, &groups.pooled.trunk, &summary.siteLoss)
 		}
 	}
+	summary.trunkLoss = p.estimator.trunkLoss
 	addReport(wire.ReportRouteLoss, int(p.path.Local), &p.route.estimate, &summary.routeLoss)
 	addReport(wire.ReportQueueDelay, int(p.path.Local), new(p.estimateLocalQueue(now)), &summary.queueDelayMs)
 	return summary
@@ -93,6 +94,8 @@ func (p *Path) HasUnsentReport(now mesh.Time) (ofSite, ofPath bool) {
 	}
 	minQueueGrowthMs := float32(max(2*minQueueDelayMs, p.own.Mean.JitterMs/2))
 	ofSite = current.siteLoss > growthFactor*max(p.sent.siteLoss, usualLoss)+backgroundLossPercent
+	// The first losses of a trunk often pass for the uplink's. A site behind the same trunk must hear the correction.
+	ofSite = ofSite || !p.topology.crossesLocalTrunk() && p.sent.trunkLoss == 0 && p.estimator.trunkLoss > maxNoiseBound+backgroundLossPercent
 	ofPath = current.routeLoss > growthFactor*max(p.sent.routeLoss, usualLoss)+backgroundLossPercent ||
 		current.queueDelayMs > growthFactor*p.sent.queueDelayMs+minQueueGrowthMs
 	return ofSite, ofPath

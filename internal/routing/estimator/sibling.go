@@ -17,20 +17,27 @@ func (l *linkEstimates) hasLoss(now mesh.Time) bool {
 }
 
 // SiteEstimates holds what the samples of one shard show about the links that all shards of a gateway share.
-type SiteEstimates [mesh.MaxUplinks]linkEstimates
+type SiteEstimates [mesh.MaxUplinks]struct {
+	linkEstimates
+	parts *uplinkParts // nil unless some shard blames the uplink; never modified
+}
 
 type siblingEstimates struct {
 	estimates  SiteEstimates
 	expiryTime mesh.Time
 }
 
-// GetSiteEstimates returns the estimates of the latest Update, without those of other shards, and whether any shows loss.
-func (e *Estimator) GetSiteEstimates(now mesh.Time) (estimates SiteEstimates, hasLoss bool) {
+// GetSiteEstimates returns the estimates of the latest Update, without those of other shards, and whether the other shards need them.
+func (e *Estimator) GetSiteEstimates(now mesh.Time) (estimates SiteEstimates, isNeeded bool) {
 	for index := range e.uplinks {
-		estimates[index] = e.uplinks[index].getOwnEstimates()
-		hasLoss = hasLoss || estimates[index].hasLoss(now)
+		groups, shared := &e.uplinks[index], &estimates[index]
+		shared.linkEstimates = groups.getOwnEstimates()
+		if groups.isBlamedByAnyShard {
+			shared.parts = new(groups.countParts(now))
+		}
+		isNeeded = isNeeded || shared.hasLoss(now) || shared.parts != nil
 	}
-	return estimates, hasLoss
+	return estimates, isNeeded
 }
 
 func (u *uplinkGroups) getOwnEstimates() linkEstimates {
@@ -45,20 +52,34 @@ func (e *Estimator) SetSiblingEstimates(now mesh.Time, shardIndex int, estimates
 	e.siblings[shardIndex] = siblingEstimates{estimates: estimates, expiryTime: now.Add(siblingLifetime)}
 }
 
+// poolSiblings takes the worst estimates of all shards. One shard may lack the paths that would clear the uplink, so that test takes those of all.
 func (e *Estimator) poolSiblings(now mesh.Time, uplink mesh.UplinkIndex) {
-	pooled := &e.uplinks[uplink].pooled
-	*pooled = e.uplinks[uplink].getOwnEstimates()
+	groups := &e.uplinks[uplink]
+	pooled := &groups.pooled
+	*pooled = groups.getOwnEstimates()
+	var parts uplinkParts
 	for index := range e.siblings {
 		if sibling := &e.siblings[index]; now < sibling.expiryTime {
-			pooled.uplink.adoptIfWorse(now, &sibling.estimates[uplink].uplink)
-			pooled.trunk.adoptIfWorse(now, &sibling.estimates[uplink].trunk)
+			shared := &sibling.estimates[uplink]
+			pooled.uplink.adoptIfWorse(now, &shared.uplink)
+			pooled.trunk.adoptIfWorse(now, &shared.trunk)
+			if shared.parts != nil {
+				parts.add(shared.parts)
+			}
 		}
 	}
-	for _, estimate := range [...]*groupEstimate{&pooled.uplink, &pooled.trunk} { // The first explains the second.
-		if estimate.isValid(now) {
-			e.hasFaults, e.siteLoss = true, max(e.siteLoss, float32(estimate.Lower))
-			return
+	groups.isBlamedByAnyShard = pooled.uplink.isValid(now) && len(e.siblings) > 0
+	if groups.isBlamedByAnyShard {
+		if parts.add(new(groups.countParts(now))); parts.contradict(&pooled.uplink) {
+			pooled.uplink = groupEstimate{}
 		}
+	}
+	switch {
+	case pooled.uplink.isValid(now): // It explains the loss of the trunk.
+		e.hasFaults, e.siteLoss = true, max(e.siteLoss, float32(pooled.uplink.Lower))
+	case pooled.trunk.isValid(now):
+		e.trunkLoss = max(e.trunkLoss, float32(pooled.trunk.Lower))
+		e.hasFaults, e.siteLoss = true, max(e.siteLoss, e.trunkLoss)
 	}
 }
 
