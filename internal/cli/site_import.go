@@ -22,6 +22,7 @@ func newSiteImportCommand(options *globalOptions) *cobra.Command {
 		Short: "Add the sites in a CSV file",
 		Long: `Add the sites in a CSV file. It has one row per uplink, with the columns site, region, public_key,
 carrier and capacity, and optionally relay, prefixes, permitted_prefixes, route_preference,
+segments, segments.SEGMENT.prefixes, segments.SEGMENT.permitted_prefixes,
 route_preference_by_region.REGION, uplink, download_capacity, metered, nat and endpoint.
 
 The whole file is validated first. A large file is then committed as several edits. If one of

@@ -157,7 +157,8 @@ func (b *inventoryBuilder) checkAddressSpace() error {
 		}
 	}
 	for service := range b.Services() {
-		if err := b.checkWithinAddressSpace("prefixes", service.Prefixes, mesh.Destination{Service: service.ID}); err != nil {
+		prefixes := service.GetPrefixes(mesh.DefaultSegment)
+		if err := b.checkWithinAddressSpace("prefixes", prefixes, mesh.Destination{Service: service.ID}); err != nil {
 			return yamlfile.PrefixPath(formatEntryPath("services", service.ID), err)
 		}
 	}

@@ -133,6 +133,9 @@ func (t *transaction) applyOperation(operation Operation) error {
 	if operation.Kind == KindTokens {
 		return t.applyTokenOperation(operation)
 	}
+	if err := t.checkSegmentLevel(operation); err != nil {
+		return err
+	}
 	table := t.getTable(operation.Kind)
 	if table == nil {
 		return errors.New("unknown kind, expected policy, site, service, operator or carrier")
@@ -175,6 +178,8 @@ func (t *transaction) getTable(kind Kind) operationTarget {
 		return t.getInventory().siteTable()
 	case KindService:
 		return t.getInventory().serviceTable()
+	case KindSegment:
+		return t.getInventory().segmentTable()
 	case KindOperator:
 		return t.getInventory().operatorTable()
 	case KindCarrier:
@@ -200,6 +205,9 @@ func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
 		if next.inventory, err = t.inventory.build(); err == nil {
 			err = cmp.Or(next.checkPlannedSiteLevel(), next.checkSharedPrefixes(t.base.inventory), t.trackRemovedPrefixes(next))
 		}
+	}
+	if err == nil {
+		err = next.checkPolicySegments()
 	}
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		err = fieldError.Err // the path refers to an inventory file, and the message names the entry

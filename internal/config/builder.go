@@ -27,7 +27,7 @@ type inventoryBuilder struct {
 func newInventoryBuilder(base *inventory) *inventoryBuilder {
 	return &inventoryBuilder{base: base, addedSites: map[string]mesh.SiteID{}, inventory: &inventory{
 		regions: slices.Clone(base.regions), networks: slices.Clone(base.networks), carriers: slices.Clone(base.carriers),
-		sites: slices.Clone(base.sites), services: slices.Clone(base.services), replicas: base.replicas,
+		sites: slices.Clone(base.sites), services: slices.Clone(base.services), replicas: base.replicas, segments: slices.Clone(base.segments),
 		operators: slices.Clone(base.operators), revokedKeys: slices.Clone(base.revokedKeys),
 		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes, addressSpace: base.addressSpace,
 	}}
@@ -147,6 +147,9 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 	if site.Uplinks, err = b.resolveUplinks(spec.Uplinks); err != nil {
 		return err
 	}
+	if site.Segments, err = b.resolveSiteSegments(spec.Segments); err != nil {
+		return err
+	}
 	if err := site.validate(); err != nil {
 		return err
 	}
@@ -242,7 +245,7 @@ func (b *inventoryBuilder) putService(spec ServiceSpec) error {
 	if previous := b.ServiceByName(spec.Name); previous != nil {
 		service.ID = previous.ID
 	}
-	return putByID(&b.services, int(service.ID), service, maxTableSize)
+	return cmp.Or(b.resolveServiceSegments(service, spec), putByID(&b.services, int(service.ID), service, maxTableSize))
 }
 
 func (b *inventoryBuilder) deleteService(name string) error {

@@ -15,10 +15,38 @@ func (s *Site) Origin() policy.Origin {
 	return policy.Origin{Site: s.Name, Region: s.Region}
 }
 
-// Classify returns the policy that a flow has by the match rules.
-func (c *Config) Classify(origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP) *policy.Policy {
-	return c.Policies.Classify(c.Site(origin).Origin(), tuple, dscp)
+func (c *Config) getOrigin(segment mesh.SegmentID, site mesh.SiteID) policy.Origin {
+	origin := c.Site(site).Origin()
+	origin.Segment = c.SegmentName(segment)
+	return origin
 }
+
+// Classify is ClassifyInSegment for the default segment.
+func (c *Config) Classify(origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP) *policy.Policy {
+	return c.ClassifyInSegment(mesh.DefaultSegment, origin, tuple, dscp)
+}
+
+// ClassifyInSegment returns the policy that a flow has by the match rules.
+func (c *Config) ClassifyInSegment(segment mesh.SegmentID, origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP) *policy.Policy {
+	if denial := c.findCrossingDenial(segment, origin, tuple); denial != nil {
+		return denial
+	}
+	return c.Policies.Classify(c.getOrigin(segment, origin), tuple, dscp)
+}
+
+// findCrossingDenial returns the policy that denies a flow between segment and a service of another one, or nil. No such service opens flows.
+func (c *Config) findCrossingDenial(segment mesh.SegmentID, origin mesh.SiteID, tuple policy.FiveTuple) *policy.Policy {
+	switch {
+	case c.IsSharedAddress(segment, tuple.Source.Addr()):
+		return policy.Isolation
+	case c.IsSharedAddress(segment, tuple.Destination.Addr()):
+		return c.Policies.FindSharedServiceDenial(c.getOrigin(segment, origin), tuple)
+	}
+	return nil
+}
+
+// HasDenials reports whether any flow may be denied, by a policy or because it would pass between segments.
+func (c *Config) HasDenials() bool { return c.Policies.HasDenials() || len(c.sharedServices) > 0 }
 
 // ResolvePolicy returns the policy with id, or the default policy if it was deleted or does not apply at origin.
 func (c *Config) ResolvePolicy(origin mesh.SiteID, id policy.ID) *policy.Policy {
@@ -28,11 +56,16 @@ func (c *Config) ResolvePolicy(origin mesh.SiteID, id policy.ID) *policy.Policy 
 	return c.Policies.Default()
 }
 
-// FindDenial returns the policy that denies a flow, or nil. A flow with a tuple is judged by the match rules, whatever
-// policy it has. id counts if it names a policy that denies and has no match rule, or if the tuple is zero.
+// FindDenial is FindDenialInSegment for the default segment.
 func (c *Config) FindDenial(origin mesh.SiteID, id policy.ID, tuple policy.FiveTuple) *policy.Policy {
-	if !c.Policies.HasDenials() {
-		return nil
+	return c.FindDenialInSegment(mesh.DefaultSegment, origin, id, tuple)
+}
+
+// FindDenialInSegment returns the policy that denies a flow, or nil. A flow with a tuple is judged by the match rules, whatever
+// policy it has. id counts if it names a policy that denies and has no match rule, or if the tuple is zero.
+func (c *Config) FindDenialInSegment(segment mesh.SegmentID, origin mesh.SiteID, id policy.ID, tuple policy.FiveTuple) *policy.Policy {
+	if denial := c.findCrossingDenial(segment, origin, tuple); denial != nil || !c.Policies.HasDenials() {
+		return denial
 	}
 	hasTuple := tuple != policy.FiveTuple{}
 	if named := c.ResolvePolicy(origin, id); named.Denies && (!hasTuple || named.ID != policy.DefaultID && named.Spec().Match == nil) {
@@ -41,5 +74,5 @@ func (c *Config) FindDenial(origin mesh.SiteID, id policy.ID, tuple policy.FiveT
 	if !hasTuple {
 		return nil
 	}
-	return c.Policies.FindDenial(c.Site(origin).Origin(), tuple)
+	return c.Policies.FindDenial(c.getOrigin(segment, origin), tuple)
 }

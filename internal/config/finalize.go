@@ -27,8 +27,9 @@ func (v *inventory) finalize(base *inventory) error {
 		return err
 	}
 	v.indexSites()
+	v.indexSharedServices()
 	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(),
-		v.checkPreferenceRegions(), v.checkPermittedPrefixesAreGuarded(), v.updateRoutes(base))
+		v.checkSegments(), v.checkPreferenceRegions(), v.checkPermittedPrefixesAreGuarded(), v.updateRoutes(base))
 }
 
 func (v *inventory) updateInventoryDigest() error {

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"cmp"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
@@ -21,7 +23,7 @@ func NewGenesisAtLevel(level FeatureLevel, spec InventorySpec, policies []policy
 	if genesis.inventory, err = buildInventory(spec); err != nil {
 		return nil, err
 	}
-	if err := genesis.checkSharedPrefixes(&inventory{}); err != nil {
+	if err := cmp.Or(genesis.checkSharedPrefixes(&inventory{}), genesis.checkPolicySegments()); err != nil {
 		return nil, err
 	}
 	genesis.updateDigest()
@@ -33,6 +35,9 @@ func NewGenesisAtLevel(level FeatureLevel, spec InventorySpec, policies []policy
 func buildInventory(spec InventorySpec) (_ *inventory, err error) {
 	builder := newInventoryBuilder(&inventory{})
 	if err := createAll(builder.carrierTable(), "carriers", spec.Carriers); err != nil {
+		return nil, err
+	}
+	if err := createAll(builder.segmentTable(), "segments", spec.ListSegmentSpecs()); err != nil {
 		return nil, err
 	}
 	if err := createAll(builder.siteTable(), "sites", spec.Sites); err != nil {

@@ -17,12 +17,13 @@ const ReplicaCount = wire.ReplicaCount
 // inventory is the part of a Config that policy edits do not change. In each
 // slice that is indexed by ID, the entry with ID n is at index n-1.
 type inventory struct {
-	regions     []string      // by RegionID
-	networks    []string      // by NetworkID
-	carriers    []carrier     // by CarrierID
-	sites       []*Site       // by SiteID; nil if revoked
-	services    []*Service    // by ServiceID; nil if deleted
-	replicas    []mesh.SiteID // fixed by version 1
+	regions     []string       // by RegionID
+	networks    []string       // by NetworkID
+	carriers    []carrier      // by CarrierID
+	sites       []*Site        // by SiteID; nil if revoked
+	services    []*Service     // by ServiceID; nil if deleted
+	segments    []segmentEntry // by SegmentID
+	replicas    []mesh.SiteID  // fixed by version 1
 	operators   []OperatorSpec
 	revokedKeys []PublicKey
 	// Both lists are sorted. See removed_prefixes.go.
@@ -33,7 +34,9 @@ type inventory struct {
 	relays           []mesh.SiteID
 	sitesByName      siteIndex
 	sitesByKey       siteIndex
-	routes           routetrie.Trie
+	routes           routetrie.Trie   // of the default segment
+	segmentRoutes    []routetrie.Trie // by SegmentID; the zero value for a segment that never had a route
+	sharedServices   []*Service
 	implicitServices ImplicitServices
 	inventoryDigest  Digest
 }

@@ -56,11 +56,11 @@ func newPrefixTable(prefixes []netip.Prefix) routetrie.Trie {
 // isCovered reports whether one prefix of table covers prefix, or several longer ones together.
 func isCovered(table routetrie.Reader, prefix netip.Prefix) bool {
 	enclosing, _, _ := table.LookupPrefixLPM(prefix)
-	return CoversPrefix(enclosing, prefix) || isSubdivided(table, prefix)
+	return CoversPrefix(enclosing, prefix) || IsSubdivided(table, prefix)
 }
 
-// isSubdivided reports whether each address of prefix is in a prefix of table that is at least as long.
-func isSubdivided(table routetrie.Reader, prefix netip.Prefix) bool {
+// IsSubdivided reports whether each address of prefix is in a prefix of table that is at least as long.
+func IsSubdivided(table routetrie.Reader, prefix netip.Prefix) bool {
 	nextAddress := prefix.Addr()
 	for subnet := range table.Subnets(prefix) { // in ascending order, an enclosing prefix first
 		if subnet.Addr() != nextAddress {
@@ -75,7 +75,7 @@ func isSubdivided(table routetrie.Reader, prefix netip.Prefix) bool {
 
 // isAbsorbed reports whether only a shorter route covers prefix. Default routes have no such state, because their site needs no cleartext route.
 func (v *inventory) isAbsorbed(prefix netip.Prefix) bool {
-	return !IsDefaultRoute(prefix) && isCovered(v.routes, prefix) && !v.IsSubdivided(prefix)
+	return !IsDefaultRoute(prefix) && isCovered(v.routes, prefix) && !IsSubdivided(v.routes, prefix)
 }
 
 // KeepsDestination reports whether the packets for a prefix of owner, a site or a service of c, stay there if nextOwner takes them.
@@ -102,9 +102,6 @@ func SortPrefixes(prefixes []netip.Prefix) []netip.Prefix {
 
 // RemovedPrefixes returns the removed prefixes that no operator has released, in ascending order.
 func (v *inventory) RemovedPrefixes() []netip.Prefix { return v.removedPrefixes }
-
-// IsSubdivided reports whether each address of prefix has a route that is at least as long.
-func (v *inventory) IsSubdivided(prefix netip.Prefix) bool { return isSubdivided(v.routes, prefix) }
 
 // MergeRemovedPrefixes returns RemovedPrefixes and those of formerPrefixes, which a gateway guarded under other versions,
 // that v does not account for, without the absorbed ones. Unless appliesReleases is set, that includes the released ones.

@@ -1,8 +1,11 @@
 package config
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -14,6 +17,21 @@ import (
 
 // The static routes are the prefixes of the inventory's sites and services. They serve validation and the kernel's guard.
 // Decisions on packets and flows use package rib, which adds the learned routes.
+// Unless a method takes a segment, it concerns the default one.
+
+var emptyRoutes = routetrie.Trie{}.Update(func(routetrie.Transaction) {})
+
+// SegmentRoutes returns the table of the static routes of segment, which is empty for an unknown one.
+func (v *inventory) SegmentRoutes(segment mesh.SegmentID) routetrie.Trie {
+	routes := getByID(v.segmentRoutes, segment)
+	if segment == mesh.DefaultSegment {
+		routes = v.routes
+	}
+	if routes.Reader == nil {
+		return emptyRoutes
+	}
+	return routes
+}
 
 // StaticRoutes returns the table of the static routes.
 func (v *inventory) StaticRoutes() routetrie.Trie { return v.routes }
@@ -64,19 +82,24 @@ type RouteChange struct {
 	Previous, Next mesh.Destination
 }
 
-// ListRouteChanges returns the static routes that differ from those of previous, in ascending order.
+// ListRouteChanges is ListSegmentRouteChanges for the default segment.
+func (v *inventory) ListRouteChanges(previous *Config) []RouteChange {
+	return v.ListSegmentRouteChanges(previous, mesh.DefaultSegment)
+}
+
+// ListSegmentRouteChanges returns the static routes of segment that differ from those of previous, in ascending order.
 // It reads only the prefixes of the entries that differ, which is why it is cheap for consecutive versions.
-func (v *inventory) ListRouteChanges(previous *Config) (changes []RouteChange) {
+func (v *inventory) ListSegmentRouteChanges(previous *Config, segment mesh.SegmentID) (changes []RouteChange) {
 	compareRoutes := func(prefixes []netip.Prefix) {
 		for _, prefix := range prefixes {
-			before, _ := previous.routes.Get(prefix)
-			after, _ := v.routes.Get(prefix)
+			before, _ := previous.SegmentRoutes(segment).Get(prefix)
+			after, _ := v.SegmentRoutes(segment).Get(prefix)
 			if before != after || after.Service != 0 && !slices.Equal(previous.Service(before.Service).Sites, v.Service(after.Service).Sites) {
 				changes = append(changes, RouteChange{prefix, before, after})
 			}
 		}
 	}
-	for entry := range v.iterateChangedPrefixLists(previous.inventory) {
+	for entry := range v.iterateChangedPrefixLists(previous.inventory, segment) {
 		compareRoutes(entry.previous)
 		compareRoutes(entry.next)
 	}
@@ -101,58 +124,103 @@ type prefixListChange struct {
 	previous, next []netip.Prefix
 }
 
-// iterateChangedPrefixLists yields the sites, and then the services, whose routes may differ from those in previous.
-func (v *inventory) iterateChangedPrefixLists(previous *inventory) iter.Seq[prefixListChange] {
+// iterateChangedPrefixLists yields the sites, and then the services, whose routes in segment may differ from those in previous.
+func (v *inventory) iterateChangedPrefixLists(previous *inventory, segment mesh.SegmentID) iter.Seq[prefixListChange] {
 	return func(yield func(prefixListChange) bool) {
 		if v == previous {
 			return
 		}
 		for id := mesh.SiteID(1); id <= max(v.MaxSiteID(), previous.MaxSiteID()); id++ {
 			before, after := previous.Site(id), v.Site(id)
-			if before != after && !slices.Equal(before.getPrefixes(), after.getPrefixes()) &&
-				!yield(prefixListChange{mesh.Destination{Site: id}, before.getPrefixes(), after.getPrefixes()}) {
+			if before != after && !slices.Equal(before.GetPrefixes(segment), after.GetPrefixes(segment)) &&
+				!yield(prefixListChange{mesh.Destination{Site: id}, before.GetPrefixes(segment), after.GetPrefixes(segment)}) {
 				return
 			}
 		}
 		for id := mesh.ServiceID(1); int(id) <= max(len(v.services), len(previous.services)); id++ {
 			before, after := previous.Service(id), v.Service(id)
-			if before != after && !yield(prefixListChange{mesh.Destination{Service: id}, before.getPrefixes(), after.getPrefixes()}) {
+			if before != after && !yield(prefixListChange{mesh.Destination{Service: id}, before.GetPrefixes(segment), after.GetPrefixes(segment)}) {
 				return
 			}
 		}
 	}
 }
 
-func (s *Site) getPrefixes() []netip.Prefix {
-	if s == nil {
-		return nil
-	}
-	return s.Prefixes
+// ListChangedSegments returns, in ascending order, the default segment and all others whose
+// routes or permitted prefixes may differ from those in previous.
+func (v *inventory) ListChangedSegments(previous *Config) []mesh.SegmentID {
+	return v.listChangedSegments(previous.inventory)
 }
 
-func (s *Service) getPrefixes() []netip.Prefix {
-	if s == nil {
-		return nil
+func (v *inventory) listChangedSegments(previous *inventory) []mesh.SegmentID {
+	isChanged := map[mesh.SegmentID]bool{mesh.DefaultSegment: true}
+	addSegments := func(version, other *inventory) {
+		for site := range version.Sites() {
+			if site == other.Site(site.ID) {
+				continue
+			}
+			for _, entry := range site.Segments {
+				isChanged[entry.ID] = true
+			}
+		}
+		for service := range version.Services() {
+			if service == other.Service(service.ID) {
+				continue
+			}
+			for _, id := range slices.Concat(service.SharedWith, []mesh.SegmentID{service.Segment}) {
+				isChanged[id] = true
+			}
+		}
 	}
-	return s.Prefixes
+	if len(v.segments) > 0 {
+		addSegments(v, previous)
+		addSegments(previous, v)
+	}
+	return slices.Sorted(maps.Keys(isChanged))
 }
 
-// updateRoutes derives the static routes of v from those of base. All removals precede the additions, so that a prefix can move.
+// updateRoutes derives the static routes of v from those of base.
 func (v *inventory) updateRoutes(base *inventory) (err error) {
-	entries := slices.Collect(v.iterateChangedPrefixLists(base))
-	v.implicitServices = base.implicitServices.Clone()
-	v.routes = base.routes.Update(func(routes routetrie.Transaction) {
+	v.implicitServices, v.segmentRoutes = base.implicitServices.Clone(), make([]routetrie.Trie, len(v.segments))
+	copy(v.segmentRoutes, base.segmentRoutes)
+	for _, segment := range v.listChangedSegments(base) {
+		routes := &v.routes
+		if segment != mesh.DefaultSegment {
+			routes = &v.segmentRoutes[segment-1]
+		}
+		if *routes, err = v.deriveSegmentRoutes(base, segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deriveSegmentRoutes makes all removals before the additions, so that a prefix can move.
+func (v *inventory) deriveSegmentRoutes(base *inventory, segment mesh.SegmentID) (derived routetrie.Trie, err error) {
+	entries := slices.Collect(v.iterateChangedPrefixLists(base, segment))
+	derived = base.SegmentRoutes(segment).Update(func(routes routetrie.Transaction) {
 		for _, entry := range entries {
 			v.removeRoutes(routes, entry.previous, entry.owner)
 		}
 		for _, entry := range entries {
 			if err = v.addRoutes(routes, entry.next, entry.owner); err != nil {
-				err = yamlfile.PrefixPath(formatOwnerPath(entry.owner), err)
+				err = v.locateRouteError(entry.owner, segment, err)
 				return
 			}
 		}
 	})
-	return err
+	return derived, err
+}
+
+// locateRouteError adds the path of the entry of owner, and the segment, to an error of newAssignmentError.
+func (v *inventory) locateRouteError(owner mesh.Destination, segment mesh.SegmentID, err error) error {
+	path := formatOwnerPath(owner)
+	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok && segment != mesh.DefaultSegment {
+		if err = yamlfile.Errorf(fieldError.Path, "in segment %q, %w", v.SegmentName(segment), fieldError.Err); owner.Site != 0 {
+			path += ".segments." + v.SegmentName(segment)
+		}
+	}
+	return yamlfile.PrefixPath(path, err)
 }
 
 func formatOwnerPath(owner mesh.Destination) string {
@@ -203,32 +271,39 @@ func (v *inventory) newAssignmentError(index int, prefix netip.Prefix, first, se
 
 // checkSharedPrefixes returns an error if a site has joined the sites of a prefix since previous, and that is likely a typing error,
 // because none of them states a preference. None does below LevelRoutes. It never refuses a removal.
-func (c *Config) checkSharedPrefixes(previous *inventory) error {
+func (c *Config) checkSharedPrefixes(previous *inventory) (err error) {
+	for _, segment := range c.listChangedSegments(previous) {
+		err = cmp.Or(err, c.checkSharedSegmentPrefixes(previous, segment))
+	}
+	return err
+}
+
+func (c *Config) checkSharedSegmentPrefixes(previous *inventory, segment mesh.SegmentID) error {
 	// In reverse, the error is at the later of two new sites.
-	for _, entry := range slices.Backward(slices.Collect(c.iterateChangedPrefixLists(previous))) {
+	for _, entry := range slices.Backward(slices.Collect(c.iterateChangedPrefixLists(previous, segment))) {
 		for index, prefix := range entry.next {
-			destination, _ := c.routes.Get(prefix)
+			destination, _ := c.SegmentRoutes(segment).Get(prefix)
 			if destination == entry.owner {
 				continue
 			}
 			sites := c.Service(destination.Service).Sites
 			if slices.ContainsFunc(sites, func(site mesh.SiteID) bool { return c.Site(site).StatesRoutePreference() }) ||
-				previous.hasRouteToSite(prefix, entry.owner.Site) {
+				previous.hasRouteToSite(segment, prefix, entry.owner.Site) {
 				continue
 			}
 			other := sites[slices.IndexFunc(sites, func(site mesh.SiteID) bool { return site != entry.owner.Site })]
 			first, second := mesh.Destination{Site: min(other, entry.owner.Site)}, mesh.Destination{Site: max(other, entry.owner.Site)}
-			return yamlfile.PrefixPath(formatOwnerPath(entry.owner), c.newAssignmentError(index, prefix, first, second,
+			return c.locateRouteError(entry.owner, segment, c.newAssignmentError(index, prefix, first, second,
 				"; if both reach it, give at least one of them a route_preference"))
 		}
 	}
 	return nil
 }
 
-func (v *inventory) hasRouteToSite(prefix netip.Prefix, site mesh.SiteID) bool {
+func (v *inventory) hasRouteToSite(segment mesh.SegmentID, prefix netip.Prefix, site mesh.SiteID) bool {
 	if v.Site(site) == nil {
 		return false
 	}
-	destination, _ := v.routes.Get(prefix)
+	destination, _ := v.SegmentRoutes(segment).Get(prefix)
 	return destination.Site == site || destination.Service&ImplicitServiceFlag != 0 && slices.Contains(v.ListDestinationSites(destination), site)
 }

@@ -36,6 +36,8 @@ type Site struct {
 	Uplinks  []Uplink
 	Prefixes []netip.Prefix
 	SiteRouting
+	// Segments lists those other than the default one, in ascending order. Prefixes and PermittedPrefixes are of the default one.
+	Segments []SiteSegment
 
 	removedUplinkNames *[mesh.MaxUplinks]string // by vacant index; nil if there are none
 	tokenGeneration    uint64                   // counts the enrollments and cancellations, each of which voids the site's earlier tokens
@@ -63,6 +65,8 @@ type Service struct {
 	Prefixes []netip.Prefix
 	// FailoverDelay is the time for which its site must be unreachable before an established flow moves to another site.
 	FailoverDelay time.Duration
+	Segment       mesh.SegmentID
+	SharedWith    []mesh.SegmentID // in ascending order
 }
 
 const (

@@ -31,6 +31,9 @@ const (
 	extensionAddressSpace = 7
 	// extensionSiteRouting is a list of: site ID, list of permitted prefix, route preference, list of (region name, route preference).
 	extensionSiteRouting = 20
+	// extensionSegments is three lists. By segment ID: name, whether it exists (1). Of sites: site ID, list of (segment ID,
+	// list of prefix, list of permitted prefix). Of services: service ID, segment ID, list of the segment IDs with which it is shared.
+	extensionSegments = 21
 	// extensionTokenGenerations is a list of: site ID, token generation.
 	extensionTokenGenerations = 30
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
@@ -59,7 +62,7 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
 	data = v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
-	return v.appendTokenGenerations(v.appendSiteRouting(v.appendAddressSpace(data)))
+	return v.appendTokenGenerations(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data))))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -113,6 +116,8 @@ func (d *snapshotDecoder) readExtensions() {
 			d.readAddressSpace()
 		case extensionSiteRouting:
 			readList(d, len(d.builder.sites), d.readSiteRouting)
+		case extensionSegments:
+			d.readSegments()
 		case extensionTokenGenerations:
 			readList(d, len(d.builder.sites), d.readTokenGeneration)
 		case extensionUnconfirmedEdits:

@@ -13,6 +13,7 @@ import (
 // InventorySpec is the inventory as written in a file.
 type InventorySpec struct {
 	Carriers  []CarrierSpec  `json:"carriers"`
+	Segments  []string       `json:"segments,omitempty"`
 	Sites     []SiteSpec     `json:"sites"`
 	Services  []ServiceSpec  `json:"services,omitempty"`
 	Replicas  []string       `json:"replicas"` // site names
@@ -40,6 +41,7 @@ type SiteSpec struct {
 	PermittedPrefixes       []netip.Prefix             `json:"permitted_prefixes,omitempty" level:"5"`
 	RoutePreference         RoutePreference            `json:"route_preference,omitempty" level:"5"`
 	RoutePreferenceByRegion map[string]RoutePreference `json:"route_preference_by_region,omitempty" level:"5"`
+	Segments                map[string]SiteSegmentSpec `json:"segments,omitempty" level:"5"` // by name
 
 	Uplinks []UplinkSpec `json:"uplinks"`
 }
@@ -61,6 +63,8 @@ type ServiceSpec struct {
 	Sites         []string        `json:"sites"`
 	Prefixes      []netip.Prefix  `json:"prefixes,omitempty"`
 	FailoverDelay *units.Duration `json:"failover_delay,omitempty"` // default: DefaultFailoverDelay
+	Segment       string          `json:"segment,omitempty" level:"5"`
+	SharedWith    []string        `json:"shared_with,omitempty" level:"5"` // segment names
 }
 
 // ResolveFailoverDelay returns the failover delay of s, or the default if it has none.
@@ -83,7 +87,7 @@ type OperatorSpec struct {
 func (v *inventory) ExportSite(site *Site) SiteSpec {
 	spec := SiteSpec{
 		Name: site.Name, Region: site.Region, Relay: site.Relay, PublicKey: site.PublicKey, Prefixes: site.Prefixes,
-		PermittedPrefixes: site.PermittedPrefixes, RoutePreference: site.RoutePreference,
+		PermittedPrefixes: site.PermittedPrefixes, RoutePreference: site.RoutePreference, Segments: v.exportSiteSegments(site),
 		RoutePreferenceByRegion: maps.Clone(site.RoutePreferenceByRegion), // fields.Apply modifies a map in place
 	}
 	for _, uplink := range site.Uplinks {
@@ -100,6 +104,7 @@ func (v *inventory) ExportSite(site *Site) SiteSpec {
 // ExportService returns the file form of service.
 func (v *inventory) ExportService(service *Service) ServiceSpec {
 	spec := ServiceSpec{Name: service.Name, Sites: v.ListSiteNames(service.Sites), Prefixes: service.Prefixes}
+	spec.Segment, spec.SharedWith = getByID(v.segments, service.Segment).name, v.ListSegmentNames(service.SharedWith)
 	if service.FailoverDelay != DefaultFailoverDelay {
 		spec.FailoverDelay = new(units.Duration(service.FailoverDelay))
 	}

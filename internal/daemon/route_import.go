@@ -98,8 +98,8 @@ func readImportTable(local *settings.Settings) (rib.Set, error) {
 	segmentByLink := map[int]mesh.SegmentID{}
 	for _, link := range links {
 		index := slices.IndexFunc(local.LANs, func(lan settings.LAN) bool { return lan.Interface == link.Name })
-		if index >= 0 && link.IsUp {
-			segmentByLink[link.Index] = local.LANs[index].Segment
+		if index >= 0 && link.IsUp && local.LANs[index].Segment == "" {
+			segmentByLink[link.Index] = mesh.DefaultSegment
 		} else if !local.Forwarder.Enabled && link.IsUp {
 			segmentByLink[link.Index] = mesh.DefaultSegment
 		}

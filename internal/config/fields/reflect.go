@@ -38,7 +38,7 @@ func appendValue(list []Field, path string, value reflect.Value) []Field {
 		return appendMembers(list, path+".", value)
 	case value.Kind() == reflect.Map:
 		for _, key := range listSortedKeys(value) {
-			list = append(list, Field{Path: path + "." + key.String(), Value: fmt.Sprint(value.MapIndex(key))})
+			list = appendValue(list, path+"."+key.String(), value.MapIndex(key))
 		}
 		return list
 	case value.Kind() == reflect.Slice && isRecord(value.Type().Elem()):
@@ -137,25 +137,46 @@ func applyToMap(target reflect.Value, keyText string, change Field) error {
 	if keyText == "" {
 		return fmt.Errorf("key is missing, expected %s.KEY=VALUE", change.Path)
 	}
-	key, element := reflect.ValueOf(keyText), reflect.New(target.Type().Elem()).Elem()
+	element, subpath := reflect.New(target.Type().Elem()).Elem(), ""
+	if isRecord(element.Type()) {
+		keyText, subpath, _ = strings.Cut(keyText, ".")
+	}
+	key := reflect.ValueOf(keyText)
 	if element.Kind() != reflect.String {
 		keys := listSortedKeys(target)
 		if index := slices.IndexFunc(keys, func(other reflect.Value) bool { return strings.EqualFold(other.String(), keyText) }); index >= 0 {
 			key = keys[index]
 		}
 	}
-	if change.Absent {
-		target.SetMapIndex(key, reflect.Value{})
-		return nil
+	var err error
+	switch {
+	case isRecord(element.Type()):
+		element, err = applyToMapRecord(target.MapIndex(key), element.Type(), subpath, change)
+	case change.Absent:
+		element = reflect.Value{}
+	default:
+		err = yamlfile.ParseScalar(change.Value, element)
 	}
-	if err := yamlfile.ParseScalar(change.Value, element); err != nil {
+	if err != nil {
 		return err
 	}
-	if target.IsNil() {
+	if target.IsNil() && element.IsValid() {
 		target.Set(reflect.MakeMap(target.Type()))
 	}
 	target.SetMapIndex(key, element)
 	return nil
+}
+
+// applyToMapRecord returns a struct in a map after change. Like an optional one, it is created on demand and removed with its last field.
+// An invalid value, for current and the result, stands for an absent struct.
+func applyToMapRecord(current reflect.Value, recordType reflect.Type, subpath string, change Field) (reflect.Value, error) {
+	pointer := reflect.New(reflect.PointerTo(recordType)).Elem()
+	if current.IsValid() {
+		pointer.Set(reflect.New(recordType))
+		pointer.Elem().Set(current)
+	}
+	err := applyChange(pointer, subpath, change)
+	return pointer.Elem(), err
 }
 
 // applyToElement changes the element that subpath names, and appends it first if it does not exist.

@@ -72,8 +72,7 @@ func detectImmediateHazards(previous, next *config.Config) *detector {
 				d.changedSites = append(d.changedSites, site)
 			}
 		}
-		d.detectAddressTakeovers()
-		d.detectRemovedPrefixes()
+		d.detectAddressHazards()
 		d.detectReducedAddressSpace()
 		d.detectCoveredEndpoints()
 		d.detectSharedEndpoints()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -32,6 +33,7 @@ func exportWithKeys(current *config.Config) config.InventorySpec {
 		// A list that is not nil tells an empty address space from an omitted one.
 		AddressSpace: append([]netip.Prefix{}, addressSpace.AddressSpace...), UnguardedPrefixes: addressSpace.UnguardedPrefixes,
 	}
+	spec.Segments = current.ListSegmentNames(slices.Collect(current.Segments()))
 	for site := range current.Sites() {
 		spec.Sites = append(spec.Sites, current.ExportSite(site))
 	}
@@ -91,7 +93,10 @@ func checkReplicas(current *config.Config, names []string) error {
 func completeSites(current *config.Config, sites []config.SiteSpec) error {
 	for index := range sites {
 		site := &sites[index]
-		site.Uplinks = slices.Clone(site.Uplinks)
+		site.Uplinks, site.Segments = slices.Clone(site.Uplinks), maps.Clone(site.Segments)
+		for name, spec := range site.Segments {
+			site.Segments[name] = spec.OmitEmptyLists() // An edit that unsets the last list would remove the segment.
+		}
 		names := map[string]bool{}
 		for index := range site.Uplinks {
 			uplink := &site.Uplinks[index]
@@ -135,6 +140,7 @@ func diffInventories(current *config.Config, desired config.InventorySpec, prune
 	// A relay precedes the sites that may need it for their paths.
 	sites := slices.SortedStableFunc(slices.Values(desired.Sites), func(a, b config.SiteSpec) int { return rankSite(a) - rankSite(b) })
 	diffEntries(d, config.KindCarrier, existing.Carriers, desired.Carriers, func(spec config.CarrierSpec) string { return spec.Name })
+	diffEntries(d, config.KindSegment, current.ExportSegments(), desired.ListSegmentSpecs(), func(spec config.SegmentSpec) string { return spec.Name })
 	diffEntries(d, config.KindSite, existing.Sites, sites, func(spec config.SiteSpec) string { return spec.Name })
 	diffEntries(d, config.KindService, existing.Services, desired.Services, func(spec config.ServiceSpec) string { return spec.Name })
 	diffEntries(d, config.KindOperator, existing.Operators, desired.Operators, func(spec config.OperatorSpec) string { return spec.Name })
@@ -181,7 +187,7 @@ func diffEntries[Spec any](d *difference, kind config.Kind, existing, desired []
 	for _, spec := range existing {
 		switch name := getName(spec); {
 		case isDesired[policy.FoldName(name)] || kind == config.KindCarrier: // carriers are permanent
-		case d.prune && kind == config.KindService: // it has no key
+		case d.prune && (kind == config.KindService || kind == config.KindSegment): // it has no key
 			d.removals = append(d.removals, config.Operation{Action: config.ActionDelete, Kind: kind, Name: name})
 		case d.prune:
 			d.removals = append(d.removals, config.Operation{Action: config.ActionRemove, Kind: kind, Name: name})

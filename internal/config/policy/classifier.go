@@ -19,6 +19,7 @@ type classifier struct {
 	bySourcePort, byDestinationPort       portIndex
 	bySourceAddress, byDestinationAddress prefixIndex
 	byOrigin                              scopeIndex
+	bySegment                             segmentIndex
 }
 
 // rowWithoutDSCP is the row of classifier.byDSCP that holds the rules without a dscp field.
@@ -36,7 +37,7 @@ func newClassifier(policies []*Policy) *classifier {
 	}
 	c.byProtocol = newCodeTable(rules, maxProtocol, (*MatchSpec).acceptsProtocol)
 	c.byDSCP = newCodeTable(rules, DSCP(rowWithoutDSCP), (*MatchSpec).acceptsDSCP)
-	c.byOrigin = newScopeIndex(specs)
+	c.byOrigin, c.bySegment = newScopeIndex(specs), newSegmentIndex(rules)
 	c.bySourcePort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.SourcePorts })
 	c.byDestinationPort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.DestinationPorts })
 	c.bySourceAddress = newPrefixIndex(rules, func(rule *MatchSpec) []netip.Prefix { return rule.SourcePrefixes })
@@ -67,6 +68,9 @@ func (c *classifier) findFirstMatch(origin *Origin, tuple *FiveTuple, dscpRow in
 		}
 		if word&^c.byOrigin.unscopedRules[index] != 0 { // only a flow that a scoped rule matches pays for looking up names
 			word = c.byOrigin.selectRules(origin, index, word)
+		}
+		if word&^c.bySegment.wildcardRules[index] != 0 {
+			word = c.bySegment.selectRules(origin, index, word)
 		}
 		if word != 0 {
 			return c.policyIndexes[index*64+bits.TrailingZeros64(word)]

@@ -9,7 +9,7 @@ import (
 )
 
 // matchesLinearly is the reference implementation of a match rule.
-func matchesLinearly(rule *MatchSpec, tuple FiveTuple, dscp DSCP) bool {
+func matchesLinearly(rule *MatchSpec, segment string, tuple FiveTuple, dscp DSCP) bool {
 	matchesEnd := func(ports []PortRange, prefixes []netip.Prefix, end netip.AddrPort) bool {
 		hasPort := tuple.Protocol.HasPorts() &&
 			slices.ContainsFunc(ports, func(r PortRange) bool { return r.First <= end.Port() && end.Port() <= r.Last })
@@ -17,7 +17,7 @@ func matchesLinearly(rule *MatchSpec, tuple FiveTuple, dscp DSCP) bool {
 		return (ports == nil || hasPort) && (prefixes == nil || hasAddress)
 	}
 	return rule != nil && (rule.Protocols == nil || slices.Contains(rule.Protocols, tuple.Protocol)) &&
-		(rule.DSCP == nil || slices.Contains(rule.DSCP, dscp)) &&
+		(rule.DSCP == nil || slices.Contains(rule.DSCP, dscp)) && (rule.Segments == nil || slices.Contains(rule.Segments, segment)) &&
 		matchesEnd(rule.SourcePorts, rule.SourcePrefixes, tuple.Source) &&
 		matchesEnd(rule.DestinationPorts, rule.DestinationPrefixes, tuple.Destination)
 }
@@ -29,6 +29,10 @@ func (g headerGenerator) drawPort() uint16 { return uint16(g.IntN(200) - 10) }
 func (g headerGenerator) drawDSCP() DSCP   { return DSCP(g.IntN(4) * 21) }
 func (g headerGenerator) drawProtocol() Protocol {
 	return []Protocol{ProtocolTCP, ProtocolUDP, ProtocolICMP, 255}[g.IntN(4)]
+}
+
+func (g headerGenerator) drawSegment() string {
+	return []string{DefaultSegmentName, "cards", "guest"}[g.IntN(3)]
 }
 
 func (g headerGenerator) drawAddress() netip.Addr {
@@ -61,7 +65,7 @@ func drawList[T any](g headerGenerator, draw func() T) (list []T) {
 func (g headerGenerator) drawRule() *MatchSpec {
 	return &MatchSpec{
 		drawList(g, g.drawProtocol), drawList(g, g.drawRange), drawList(g, g.drawRange),
-		drawList(g, g.drawPrefix), drawList(g, g.drawPrefix), drawList(g, g.drawDSCP),
+		drawList(g, g.drawPrefix), drawList(g, g.drawPrefix), drawList(g, g.drawDSCP), drawList(g, g.drawSegment),
 	}
 }
 
@@ -85,11 +89,11 @@ func TestClassifyEqualsLinearSearch(t *testing.T) {
 	for policyCount := 0; policyCount < 300; policyCount += 13 {
 		set := newRandomSet(t, policyCount, generator.drawRule)
 		for range 2000 {
-			tuple, dscp := generator.drawTuple(), generator.drawDSCP()
+			segment, tuple, dscp := generator.drawSegment(), generator.drawTuple(), generator.drawDSCP()
 			expected := set.All()[slices.IndexFunc(set.All(), func(p *Policy) bool {
-				return p.ID == DefaultID || matchesLinearly(p.spec.Match, tuple, dscp)
+				return p.ID == DefaultID || matchesLinearly(p.spec.Match, segment, tuple, dscp)
 			})]
-			if actual := set.Classify(Origin{}, tuple, dscp); actual != expected {
+			if actual := set.Classify(Origin{Segment: segment}, tuple, dscp); actual != expected {
 				t.Fatalf("%d policies, flow %v, DSCP %v: policy %s, expected %s", policyCount, tuple, dscp, actual.Name, expected.Name)
 			}
 		}

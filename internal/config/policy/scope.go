@@ -8,8 +8,9 @@ import (
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
-// Origin names the site that opens a flow, and its region. The zero value is in no policy's scope.
-type Origin struct{ Site, Region string }
+// Origin names the site that opens a flow, its region and the flow's segment.
+// The zero value is in no policy's scope, and in the default segment.
+type Origin struct{ Site, Region, Segment string }
 
 // IsScoped reports whether p is limited to sites or regions.
 func (p *Policy) IsScoped() bool { return p.spec.isScoped() }
@@ -76,23 +77,24 @@ type scopeIndex struct {
 
 func newScopeIndex(rules []*Spec) scopeIndex {
 	index := scopeIndex{unscopedRules: newRuleTable(1, len(rules)).words, bySite: map[string]ruleSet{}, byRegion: map[string]ruleSet{}}
-	addRule := func(byName map[string]ruleSet, names []string, ruleIndex int) {
-		for _, name := range names {
-			key := FoldName(name)
-			if byName[key] == nil {
-				byName[key] = newRuleTable(1, len(rules)).words
-			}
-			byName[key].addRule(ruleIndex)
-		}
-	}
 	for ruleIndex, rule := range rules {
 		if !rule.isScoped() {
 			index.unscopedRules.addRule(ruleIndex)
 		}
-		addRule(index.bySite, rule.Sites, ruleIndex)
-		addRule(index.byRegion, rule.Regions, ruleIndex)
+		addRuleByName(index.bySite, rule.Sites, ruleIndex, len(rules))
+		addRuleByName(index.byRegion, rule.Regions, ruleIndex, len(rules))
 	}
 	return index
+}
+
+func addRuleByName(byName map[string]ruleSet, names []string, ruleIndex, ruleCount int) {
+	for _, name := range names {
+		key := FoldName(name)
+		if byName[key] == nil {
+			byName[key] = newRuleTable(1, ruleCount).words
+		}
+		byName[key].addRule(ruleIndex)
+	}
 }
 
 // selectRules returns those of candidates, the word at wordIndex of a ruleSet, that apply at origin.

@@ -9,21 +9,22 @@ import (
 
 // Spec is a policy as written in a file. A nil or empty field is absent and takes its default.
 type Spec struct {
-	Name        string            `json:"name"`
-	Priority    *int              `json:"priority,omitempty"`
-	Action      Action            `json:"action,omitempty"`
-	Sites       []string          `json:"sites,omitempty"` // with Regions, where flows must start; both nil: anywhere
-	Regions     []string          `json:"regions,omitempty"`
-	Match       *MatchSpec        `json:"match,omitempty"` // nil: selected by name only
-	SLA         *SLASpec          `json:"sla,omitempty"`
-	Cost        string            `json:"cost,omitempty"`
-	Transports  []Transport       `json:"transports,omitempty"`
-	DefaultPath []Transport       `json:"default_path,omitempty"`
-	Prefer      []Transport       `json:"prefer,omitempty" level:"4"`
-	AllowRelay  *bool             `json:"allow_relay,omitempty"`
-	AllowShed   *bool             `json:"allow_shed,omitempty"`
-	Redundancy  *Redundancy       `json:"redundancy,omitempty" level:"3"`
-	Labels      map[string]string `json:"labels,omitempty"`
+	Name                string            `json:"name"`
+	Priority            *int              `json:"priority,omitempty"`
+	Action              Action            `json:"action,omitempty"`
+	Sites               []string          `json:"sites,omitempty"` // with Regions, where flows must start; both nil: anywhere
+	Regions             []string          `json:"regions,omitempty"`
+	Match               *MatchSpec        `json:"match,omitempty"` // nil: selected by name only
+	SLA                 *SLASpec          `json:"sla,omitempty"`
+	Cost                string            `json:"cost,omitempty"`
+	Transports          []Transport       `json:"transports,omitempty"`
+	DefaultPath         []Transport       `json:"default_path,omitempty"`
+	Prefer              []Transport       `json:"prefer,omitempty" level:"4"`
+	AllowRelay          *bool             `json:"allow_relay,omitempty"`
+	AllowShed           *bool             `json:"allow_shed,omitempty"`
+	Redundancy          *Redundancy       `json:"redundancy,omitempty" level:"3"`
+	AllowSharedServices bool              `json:"allow_shared_services,omitempty" level:"5"`
+	Labels              map[string]string `json:"labels,omitempty"`
 }
 
 // MatchSpec selects the flows that match one element of every non-nil field.
@@ -34,6 +35,7 @@ type MatchSpec struct {
 	SourcePrefixes      []netip.Prefix `json:"src_prefixes,omitempty"`
 	DestinationPrefixes []netip.Prefix `json:"dst_prefixes,omitempty"`
 	DSCP                []DSCP         `json:"dscp,omitempty"`
+	Segments            []string       `json:"segments,omitempty" level:"5"`
 }
 
 // SLASpec holds the optional limits of a policy.

@@ -97,6 +97,7 @@ func (s *Spec) validate() error {
 		yamlfile.PrefixPath("name", ValidateName(s.Name)),
 		s.validateAction(),
 		s.validateScope(),
+		s.validateSegments(),
 		yamlfile.PrefixPath("match", s.Match.validate()),
 		yamlfile.PrefixPath("sla", s.SLA.validate()),
 		validateTransports("transports", s.Transports),
@@ -130,7 +131,8 @@ func (m *MatchSpec) countEntries() int {
 	if m == nil {
 		return 0
 	}
-	return len(m.Protocols) + len(m.DSCP) + len(m.SourcePorts) + len(m.DestinationPorts) + len(m.SourcePrefixes) + len(m.DestinationPrefixes)
+	return len(m.Segments) + len(m.Protocols) + len(m.DSCP) + len(m.SourcePorts) + len(m.DestinationPorts) +
+		len(m.SourcePrefixes) + len(m.DestinationPrefixes)
 }
 
 func (s *SLASpec) validate() error {

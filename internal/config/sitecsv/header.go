@@ -16,6 +16,8 @@ const (
 	fieldSite    = "site"
 	fieldUplink  = "uplink"
 	fieldIgnored = "notes"
+	// fieldSegments lists segments by name, for those in which the site has no prefix.
+	fieldSegments = "segments"
 )
 
 // fieldsByTitle is keyed by the lower-case letters of a column title.
@@ -23,6 +25,7 @@ var fieldsByTitle = map[string]string{
 	"site": fieldSite, "name": fieldSite, "sitename": fieldSite, "region": "region", "relay": "relay",
 	"publickey": "public_key", "prefix": "prefixes", "prefixes": "prefixes",
 	"permittedprefix": "permitted_prefixes", "permittedprefixes": "permitted_prefixes", "routepreference": "route_preference",
+	"segment": fieldSegments, "segments": fieldSegments,
 	"uplink": fieldUplink, "uplinkname": fieldUplink, "carrier": "carrier", "capacity": "capacity",
 	"downloadcapacity": "download_capacity", "metered": "metered", "nat": "nat", "endpoint": "endpoint",
 	"note": fieldIgnored, "notes": fieldIgnored, "comment": fieldIgnored, "comments": fieldIgnored,
@@ -55,6 +58,9 @@ func parseColumn(title string) column {
 	if name, region, _ := strings.Cut(title, "."); strings.EqualFold(titleSeparators.Replace(name), "routepreferencebyregion") {
 		return column{title: title, field: "route_preference_by_region." + strings.ToLower(strings.TrimSpace(region))}
 	}
+	if field := parseSegmentTitle(title); field != "" {
+		return column{title: title, field: field}
+	}
 	match := titlePattern.FindStringSubmatch(compact)
 	if match == nil {
 		return column{title: title}
@@ -72,6 +78,16 @@ func parseColumn(title string) column {
 		parsed.field = ""
 	}
 	return parsed
+}
+
+// parseSegmentTitle returns the field of a title such as "segments.guest.prefixes", or "".
+func parseSegmentTitle(title string) string {
+	parts := strings.Split(strings.ToLower(title), ".")
+	getField := func(part string) string { return fieldsByTitle[titleSeparators.Replace(part)] }
+	if len(parts) != 3 || getField(parts[0]) != fieldSegments || !strings.HasSuffix(getField(parts[2]), "prefixes") {
+		return ""
+	}
+	return fieldSegments + "." + strings.TrimSpace(parts[1]) + "." + getField(parts[2])
 }
 
 func countKnownColumns(titles []string) int {
@@ -92,7 +108,8 @@ func parseHeader(titles []string) ([]column, error) {
 		if parsed.field == "" {
 			return nil, fmt.Errorf(
 				"unknown column %q, expected site, region, public_key, relay, prefixes, permitted_prefixes, route_preference, "+
-					"route_preference_by_region.REGION, %s or notes; start a title with # to ignore its column",
+					"route_preference_by_region.REGION, segments, segments.SEGMENT.prefixes, segments.SEGMENT.permitted_prefixes, "+
+					"%s or notes; start a title with # to ignore its column",
 				title, strings.Join(uplinkFields, ", "))
 		}
 		if parsed.field != fieldIgnored && slices.ContainsFunc(columns[:index], isSame) {
@@ -111,7 +128,7 @@ func parseHeader(titles []string) ([]column, error) {
 // parseCell converts a cell to the text form of its field.
 func (c column) parseCell(cell string) fields.Field {
 	switch {
-	case c.field == "prefixes" || c.field == "permitted_prefixes":
+	case strings.HasSuffix(c.field, "prefixes") && !strings.HasPrefix(c.field, "route_preference") || c.field == fieldSegments:
 		isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
 		cell = strings.Join(strings.FieldsFunc(cell, isSeparator), ",")
 	case strings.Trim(cell, "0123456789") == "": // "1.000" is ambiguous between locales, so it gets no unit and is rejected

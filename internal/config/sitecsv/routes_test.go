@@ -30,3 +30,22 @@ func TestRoutingColumns(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentColumns(t *testing.T) {
+	const file = "Site,Region,Segments,Segments.Cards.Prefixes,segments.cards.permitted prefixes,carrier,capacity\n" +
+		"depot,region-1,default; Guest cards,10.9.0.0/24 fd00:9::/64,10.64.0.0/16,mpls,50Mbit\n"
+	base := configtest.NewWithSegments(t, 5)
+	next, err := importFile(t, base, file+"depot,,guest,,10.64.0.0/16,isp,50Mbit\n", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual, expected := fmt.Sprint(next.SiteByName("depot").Segments), "[{1 {[10.9.0.0/24 fd00:9::/64] [10.64.0.0/16]}} {2 {[] []}}]"
+	if actual != expected {
+		t.Errorf("segments %s, expected %s", actual, expected)
+	}
+	for row, expected := range map[string]string{"depot,,,10.8.0.0/24,,isp,50Mbit": "contradicts", "depot,,iot,,,isp,50Mbit": `names segment "iot"`} {
+		if _, err := importFile(t, base, file+row, false); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("row %s: error %v, expected %q", row, err, expected)
+		}
+	}
+}

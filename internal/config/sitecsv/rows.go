@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"unicode"
@@ -90,6 +91,12 @@ func (p *parser) splitRow(cells []string) (values row, err error) {
 			values.siteName = cell
 		case column.field == fieldUplink:
 			values.uplinkNames[column.uplinkIndex] = cell
+		case column.field == fieldSegments:
+			for _, name := range fields.SplitList(column.parseCell(cell).Value) {
+				if !config.IsDefaultSegmentName(name) {
+					values.siteFields = append(values.siteFields, fields.Field{Path: fieldSegments + "." + strings.ToLower(name), Value: "{}"})
+				}
+			}
 		case column.isUplinkField():
 			values.uplinkFields[column.uplinkIndex] = append(values.uplinkFields[column.uplinkIndex], column.parseCell(cell))
 		default:
@@ -117,14 +124,14 @@ func (p *parser) selectSite(name string) (*Site, error) {
 func (s *Site) mergeFields(changes []fields.Field) error {
 	for _, change := range changes {
 		previous := s.SiteSpec
-		s.RoutePreferenceByRegion = maps.Clone(s.RoutePreferenceByRegion) // Apply modifies a map in place.
+		s.RoutePreferenceByRegion, s.Segments = maps.Clone(s.RoutePreferenceByRegion), maps.Clone(s.Segments) // Apply modifies a map in place.
 		if err := fields.Apply(&s.SiteSpec, []fields.Field{change}); err != nil {
 			return err
 		}
 		isUnchanged := strings.EqualFold(s.Region, previous.Region) && s.Relay == previous.Relay &&
 			s.PublicKey == previous.PublicKey && slices.Equal(s.Prefixes, previous.Prefixes) &&
 			slices.Equal(s.PermittedPrefixes, previous.PermittedPrefixes) && s.RoutePreference == previous.RoutePreference &&
-			maps.Equal(s.RoutePreferenceByRegion, previous.RoutePreferenceByRegion)
+			maps.Equal(s.RoutePreferenceByRegion, previous.RoutePreferenceByRegion) && reflect.DeepEqual(s.Segments, previous.Segments)
 		switch {
 		case !slices.ContainsFunc(s.Changes, func(other fields.Field) bool { return other.Path == change.Path }):
 			s.Changes = append(s.Changes, change)

@@ -43,7 +43,7 @@ func newInventory(active *config.Config, site mesh.SiteID) Inventory {
 	}
 	for service := range active.Services() {
 		if slices.Contains(service.Sites, site) {
-			inventory.Served = append(inventory.Served, service.Prefixes...)
+			inventory.Served = append(inventory.Served, service.GetPrefixes(mesh.DefaultSegment)...)
 		}
 	}
 	inventory.Served = config.SortPrefixes(inventory.Served)

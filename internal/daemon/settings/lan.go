@@ -2,10 +2,9 @@ package settings
 
 import (
 	"slices"
-	"strings"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
-	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const (
@@ -17,7 +16,8 @@ const (
 // LAN is an interface that leads to the site. Decrypted packets may leave by it, and its packets may enter the mesh.
 type LAN struct {
 	Interface string
-	Segment   mesh.SegmentID
+	// Segment is the name of a segment of the inventory in lower case, or empty for the default segment.
+	Segment string
 }
 
 type lanSpec struct {
@@ -42,11 +42,11 @@ func (s *Settings) setLANs(specs []lanSpec) error {
 }
 
 func (s *Settings) addLAN(spec lanSpec) error {
-	lan := LAN{Interface: spec.Interface, Segment: mesh.DefaultSegment}
+	lan := LAN{Interface: spec.Interface}
 	switch {
 	case spec.Interface == "":
 		return yamlfile.Errorf("interface", "required: the name of an interface that leads to the site")
-	case spec.Segment != "" && !strings.EqualFold(spec.Segment, defaultSegmentName):
+	case !config.IsDefaultSegmentName(spec.Segment):
 		return yamlfile.Errorf("segment", "unknown segment %q, expected %s", spec.Segment, defaultSegmentName)
 	case slices.Contains(s.LANs, lan):
 		return yamlfile.Errorf("interface", "duplicate interface %q", spec.Interface)

@@ -99,6 +99,9 @@ func (s *configService) planAgainst(
 	}
 	response.Hazards = editplan.EncodeFindings(findings)
 	response.Operations = editplan.EncodeOperations(current.AddPreviousValues(plan.Operations))
+	if err := s.checkSegmentSupport(ctx, current, next); err != nil {
+		return nil, err
+	}
 	if response.LaggingSites, err = s.findLaggingSites(ctx, current, next, request.PreviewFlows); err != nil {
 		return nil, err
 	}
