@@ -29,6 +29,7 @@ import (
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/hugepage"
+	"pathmesh.example/pathmesh/internal/sys/mappedfile"
 )
 
 // Options configures Run.
@@ -59,17 +60,18 @@ type daemon struct {
 	pathMTUs        apiserver.PathMTUs        // nil without a forwarder
 	forwarderCopies apiserver.ForwarderCopies // nil without a forwarder
 
-	key        config.PrivateKey
-	genesis    *config.Config
-	isNewMesh  bool
-	site       mesh.SiteID
-	storage    *monitoredDisk
-	loop       *loop.Loop
-	shardLoops []*loop.ShardLoop // empty if the core runs its shard inline
-	ports      *uplink.Ports
-	gateway    *gateway.Gateway
-	uplinks    *uplinkManager
-	services   *serviceManager
+	key         config.PrivateKey
+	genesis     *config.Config
+	isNewMesh   bool
+	site        mesh.SiteID
+	storage     *monitoredDisk
+	groupMemory *mappedfile.File
+	loop        *loop.Loop
+	shardLoops  []*loop.ShardLoop // empty if the core runs its shard inline
+	ports       *uplink.Ports
+	gateway     *gateway.Gateway
+	uplinks     *uplinkManager
+	services    *serviceManager
 
 	problems *readiness.Tracker
 	delivery atomic.Pointer[kernelroute.Delivery] // nil without a forwarder
@@ -92,7 +94,8 @@ func Run(ctx context.Context, options Options) error {
 		d.tuneHeap()
 	}
 	for _, start := range []func() error{
-		d.loadIdentity, d.openStorage, d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
+		d.loadIdentity, d.openStorage, d.openGroupMemory,
+		d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
 		d.bindUplinks, d.manageServices, d.importRoutes, d.monitorReadiness, d.startServers,
 	} {
 		if err := start(); err != nil {
@@ -182,19 +185,15 @@ func (d *daemon) createGateway() (err error) {
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy, DisableGrants: d.settings.DisableGrants,
 		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),
-		Storage: d.storage, Executor: executor, Logger: d.logger,
+		Storage: d.storage, Executor: executor, Logger: d.logger, GroupMemory: d.groupMemory, HasLostState: !d.groupMemory.IsRestored(),
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
 		Release: buildinfo.Version(), ListProblems: d.listProblemCauses, PrepareVersion: d.guardVersion,
-	}
-	if options.RuntimeFlowLog, err = d.openRuntimeFlowLog(); err != nil {
-		return err
 	}
 	d.connectThreads(&options)
 	rand.Read(options.Seed[:])
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
 		return err
 	}
-	d.addCleanup(func() { d.gateway.Flows().FlushSummary(clock.Read()) })
 	d.guardVersion(d.gateway.Config())
 	d.addLoopTasks()
 	return nil

@@ -23,11 +23,11 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/routing/announce"
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/grant"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -54,8 +54,6 @@ type Options struct {
 	DisableGrants bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
-	// DisableFlowLog places flows without waiting for the disk, for tests that expect Open to return a decision.
-	DisableFlowLog bool
 	// MeteredCopyBytesPerDay caps the copies and control packets on each metered uplink.
 	// 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
 	MeteredCopyBytesPerDay int64
@@ -66,8 +64,10 @@ type Options struct {
 
 	Storage  replication.Storage
 	Executor mesh.Executor
-	// RuntimeFlowLog is an optional copy of the flow log in memory, which outlasts a crash while the disk fails or stalls.
-	RuntimeFlowLog flow.LogCopy
+	// GroupMemory holds the path groups, and should outlast a crash. If it is nil, they end with the Gateway.
+	GroupMemory mesh.RuntimeMemory
+	// HasLostState means that an earlier process may have had flows that GroupMemory lacks.
+	HasLostState bool
 	// Exactly one of Sender and Threads is set.
 	Sender  mesh.DatagramSender
 	Threads shard.Threads
@@ -105,6 +105,7 @@ type Gateway struct {
 	prober    *probe.Prober
 	steering  *steering.Steering
 	flows     *flow.Table
+	groups    *pathgroup.Table
 	routes    *rib.RIB
 	speaker   *announce.Speaker
 	budget    *budget.Budget
@@ -174,24 +175,30 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Prober: g.prober, Sender: g.transport,
 		Budget: g.budget, Grants: grants,
 	})
-	var logCopies []flow.LogCopy
-	if options.RuntimeFlowLog.Storage != nil {
-		logCopies = append(logCopies, options.RuntimeFlowLog)
-	}
-	if !options.DisableFlowLog {
-		logCopies = append(logCopies, flow.LogCopy{Storage: store.NewRecordFile(options.Storage, flow.LogFileName), Executor: options.Executor})
-	}
-	g.flows = flow.NewTable(now, flow.Options{
-		Storage: options.Storage, LogCopies: logCopies, Executor: options.Executor,
-		Site: options.Site, Key: options.Key, Config: g.RouteTable(), Random: source,
-		Selector: (*lockingSelector)(g), Sender: g.transport, Router: g.shards, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
-	})
-	g.steering.SetFlowTable(g.flows)
+	g.startFlows(now, source, &options)
 	g.SetAcceptsCopies(false)
 	g.applyState(now, g.plane.State())
 	g.setStandingProbes(active)
 	g.activateServiceSites(now, active)
 	return g, nil
+}
+
+func (g *Gateway) startFlows(now mesh.Time, random rand.Source, options *Options) {
+	flowOptions := flow.Options{
+		Site: options.Site, GetRoutes: g.routes.Table, Random: random, Selector: (*lockingSelector)(g), Sender: g.transport,
+		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnEvent: options.OnFlowEvent, OnPathUse: g.shards.RecordPathUse,
+		HasSession: func(site mesh.SiteID) bool { return g.transport.GetWireVersion(site) != 0 },
+	}
+	if flowOptions.Memory == nil {
+		flowOptions.Memory = new(mesh.HeapMemory)
+	}
+	if flowOptions.OnEvent == nil {
+		flowOptions.OnEvent = func(flow.Event) {}
+	}
+	g.flows = flow.NewTable(now, flowOptions)
+	g.groups = g.flows.PathGroups()
+	g.steering.SetFlowTable(g.flows)
+	g.flows.Start(now, g.plane.State() == replication.StateCatchingUp)
 }
 
 // Flows returns the flow table.
@@ -219,7 +226,7 @@ func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 }
 
 // Advance does the work that is due. Each component runs after those whose results
-// it consumes, so that a timeout, the moves and their bindings take one wake-up.
+// it consumes, so that a timeout, the moves and their records take one wake-up.
 func (g *Gateway) Advance(now mesh.Time) {
 	g.advanceRoutes(now)
 	if isTick := g.shards.StartStep(now); isTick || g.steering.HasWork(now) {
@@ -262,6 +269,7 @@ func (g *Gateway) SetUplinkDrained(_ mesh.Time, uplink mesh.UplinkIndex, isDrain
 	for probes := range g.shards.Probes {
 		probes.SetUplinkDrained(uplink, isDrained)
 	}
+	g.groups.SuspendAllJoins()
 }
 
 // SetServiceState announces whether the local site can serve service. Peers learn it from the next probes.
@@ -289,13 +297,13 @@ func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
 	g.shards.SetConfig(now, next, g.plane.SnapshotFormerEndpoints())
 	g.steering.SetConfig(now, next)
 	g.shards.Unlock()
-	g.flows.SetConfig(now, g.RouteTable())
+	g.flows.SetConfig(now)
 	g.setStandingProbes(next)
 	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
 }
 
 func (g *Gateway) applyState(now mesh.Time, state replication.State) {
 	g.steering.SetEnabled(now, state != replication.StateCatchingUp)
-	g.flows.SetCatchingUp(state == replication.StateCatchingUp)
+	g.flows.SetCatchingUp(now, state == replication.StateCatchingUp)
 	g.flows.SetProvisional(state == replication.StateProvisional)
 }

@@ -134,8 +134,7 @@ type SLACounts struct {
 	FlowCount, OutOfSLACount int
 }
 
-// CountFlowsBySLA returns the counts of each policy that has an owned flow. Its cost follows the paths in use,
-// and the flows only on a path that their policy forbids.
+// CountFlowsBySLA returns the counts of each policy that has an owned flow. Its cost follows the groups.
 func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
 	g.shards.Lock()
 	defer g.shards.Unlock()
@@ -145,17 +144,9 @@ func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
 		if group.Second.IsActive() {
 			quality = quality.AddCopies(new(g.GetPathQuality(now, group.Second.Path)))
 		}
-		flowCount := 0
-		for activity := range flow.ActivityCount {
-			if quality.Affects(activity) {
-				flowCount += group.CountFlows(activity)
-			}
-		}
-		counts.FlowCount += flowCount
-		if quality.FindBreaches(group.Policy.SLA) != 0 {
-			counts.OutOfSLACount += flowCount
-		} else {
-			counts.OutOfSLACount += group.CountSuspendedSenders()
+		counts.FlowCount += group.FlowCount()
+		if group.IsSuspended || quality.FindBreaches(group.Policy.SLA) != 0 {
+			counts.OutOfSLACount += group.FlowCount()
 		}
 		countsByPolicy[group.Policy] = counts
 	}

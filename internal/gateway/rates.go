@@ -1,19 +1,6 @@
 package gateway
 
-import (
-	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
-)
-
-// observeFlowEvents returns a handler that passes each event to the rate controller and then to onFlowEvent, which may be nil.
-func (g *Gateway) observeFlowEvents(onFlowEvent func(flow.Event)) func(flow.Event) {
-	return func(event flow.Event) {
-		g.shards.HandleFlowEvent(&event)
-		if onFlowEvent != nil {
-			onFlowEvent(event)
-		}
-	}
-}
+import "pathmesh.example/pathmesh/internal/mesh"
 
 // attachRateLimiter runs rate control on dataPlane if that is a mesh.RateLimiter, and otherwise stops it.
 func (g *Gateway) attachRateLimiter(dataPlane mesh.DataPlane) {

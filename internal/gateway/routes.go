@@ -42,7 +42,7 @@ func (g *Gateway) ExplainSites(now mesh.Time, destination mesh.Destination, flow
 func (g *Gateway) advanceRoutes(now mesh.Time) {
 	previous := g.RouteTable()
 	if g.speaker.Advance(now); g.RouteTable() != previous {
-		g.flows.SetRoutes(now, g.RouteTable())
+		g.flows.SetRoutes(now)
 	}
 }
 

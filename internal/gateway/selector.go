@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"time"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 )
 
 // lockingSelector is the steering as the flow table calls it: with the shards locked, because it reads their monitors.
@@ -21,7 +24,7 @@ func (s *lockingSelector) AddSecondPath(now mesh.Time, decision mesh.Decision, f
 	return s.steering.AddSecondPath(now, decision, flowPolicy)
 }
 
-func (s *lockingSelector) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
+func (s *lockingSelector) GetEvidence(now mesh.Time, path mesh.Path) pathgroup.Evidence {
 	s.shards.Lock()
 	defer s.shards.Unlock()
 	return s.steering.GetEvidence(now, path)
@@ -31,6 +34,10 @@ func (s *lockingSelector) RequestRoundTrip(now mesh.Time, path mesh.Path) {
 	s.shards.Lock()
 	defer s.shards.Unlock()
 	s.steering.RequestRoundTrip(now, path)
+}
+
+func (s *lockingSelector) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
+	return s.shards.SelectControlPath(now, site, attempt)
 }
 
 func (s *lockingSelector) AddGroup(now mesh.Time, group *flow.Group) {

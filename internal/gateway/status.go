@@ -165,10 +165,13 @@ func (g *Gateway) PreviewConfig(now mesh.Time, next *config.Config) []PredictedM
 	defer g.shards.Unlock()
 	var moves []PredictedMove
 	for group := range g.flows.Groups() {
+		if group.FlowCount() == 0 {
+			continue
+		}
 		nextPolicy := next.ResolvePolicy(g.site, group.Policy.ID)
 		decision, wouldMove := g.steering.PreviewMove(now, group, nextPolicy)
 		if _, movesWithoutEdit := g.steering.PreviewMove(now, group, group.Policy); wouldMove && !movesWithoutEdit {
-			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len(), Decision: decision})
+			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.FlowCount(), Decision: decision})
 		}
 	}
 	return moves

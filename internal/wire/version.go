@@ -6,8 +6,8 @@ const (
 	// MinVersion is the lowest wire version that this release speaks.
 	MinVersion = 3
 	// MaxVersion is the highest wire version that this release speaks.
-	MaxVersion = 3
-	// GroupVersion is the wire version whose data packets carry the label of their path group. No gateway advertises it yet.
+	MaxVersion = 4
+	// GroupVersion is the wire version whose data packets carry the label of their path group.
 	GroupVersion = 4
 
 	// FirstNegotiatedVersion is the version that fixed the layout of a handshake. Version 1 accepts only itself.

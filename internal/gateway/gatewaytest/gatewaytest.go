@@ -73,7 +73,7 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 	for site := range genesis.InstalledSites() {
 		node := &Node{Site: site, OnFlowEvent: func(flow.Event) {}, OnWakeup: func(time.Duration) {}, mesh: m}
 		options := gateway.Options{
-			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID), DisableFlowLog: true,
+			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID), GroupMemory: new(mesh.HeapMemory),
 			Storage: store.NewMemory(), Executor: node, Sender: node, OnFlowEvent: func(event flow.Event) { node.OnFlowEvent(event) },
 			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) }, IsNewMesh: true,
 		}
@@ -97,7 +97,15 @@ func WithShardThreads(options *gateway.Options) {
 	options.Threads = shard.Threads{Shards: []shard.Thread{thread, thread, thread}, WakeCore: func() {}}
 }
 
-// Restart replaces the node's gateway with a new one on the same storage.
+// Reboot is Restart without the runtime memory, so that the node forgets its flows.
+func (n *Node) Reboot(tb testing.TB) {
+	tb.Helper()
+	n.options.GroupMemory, n.options.HasLostState = new(mesh.HeapMemory), true
+	n.Restart(tb)
+	n.options.HasLostState = false
+}
+
+// Restart replaces the node's gateway with a new one on the same storage and runtime memory.
 func (n *Node) Restart(tb testing.TB) {
 	tb.Helper()
 	n.TakeDatagrams() // Those in flight reach the new gateway.

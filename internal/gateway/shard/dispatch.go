@@ -74,7 +74,8 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 		d.set.postToCore(now, deliverPacket, func(now mesh.Time) {
 			// The core may have applied another version meanwhile. Only the flow table depends on the uplinks of path.
 			_, hasPath := d.set.prober.DescribePath(path)
-			if hasPath || messageType.Protocol() != wire.ProtocolFlow && d.set.options.Config.Site(path.Site) != nil {
+			isAboutFlows := messageType.Protocol() == wire.ProtocolPathGroup || messageType.Protocol() == wire.ProtocolFlow
+			if hasPath || !isAboutFlows && d.set.options.Config.Site(path.Site) != nil {
 				d.set.options.Core.HandleMessage(now, arrivalTime, path, message)
 			}
 		})

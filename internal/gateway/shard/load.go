@@ -33,12 +33,14 @@ func (s *Shard) requestLoads(now mesh.Time) {
 	}
 }
 
-// HandleFlowEvent tells rate control that the flows of a path have changed.
-func (s *Set) HandleFlowEvent(event *flow.Event) {
-	if s.isInline {
-		s.shards[0].rates.HandleFlowEvent(event)
-	} else {
-		s.stalePaths = append(s.stalePaths, event.Decision.Path, event.Decision.Second.Path)
+// RecordPathUse tells rate control that paths may have gained flows.
+func (s *Set) RecordPathUse(now mesh.Time, paths *mesh.PathSet) {
+	for path := range paths.ListFlowPaths() {
+		if s.isInline {
+			s.shards[0].rates.RecordPathUse(now, path)
+		} else {
+			s.stalePaths = append(s.stalePaths, path)
+		}
 	}
 }
 

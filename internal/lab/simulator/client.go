@@ -91,6 +91,8 @@ func convertEventKind(event flow.Event) history.FlowEventKind {
 	case flow.EventOpened, flow.EventDecided:
 		if event.Decision.Path == (mesh.Path{}) {
 			return history.FlowRefused
+		} else if event.IsRestored {
+			return history.FlowBound
 		}
 		return history.FlowPlaced
 	case flow.EventMoved:

@@ -56,6 +56,7 @@ func (s *simulation) StartGateway(site mesh.SiteID, disk scenario.Disk, reboot b
 	}
 	if reboot {
 		node.disk.ClearRuntime()
+		node.groupMemory = nil
 		node.clockOffset = minUptime - s.now
 	}
 	if node.dataPlane != nil {

@@ -38,8 +38,10 @@ type node struct {
 
 	clockOffset time.Duration // the machine's clock minus the run time, without its drift
 	disk        *store.Memory
-	savedDisk   *store.Memory // for scenario.DiskOld
-	process     *process      // nil while the gateway is stopped
+	savedDisk   *store.Memory    // for scenario.DiskOld
+	groupMemory *mesh.HeapMemory // nil before the first start and after a reboot
+	hasStarted  bool
+	process     *process // nil while the gateway is stopped
 
 	interfaces      []underlay.Interface
 	inbox           inbox

@@ -1,13 +1,9 @@
 package flow
 
 import (
-	"maps"
-	"slices"
-
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/wire"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // Unlike a path, a denial is decided by each end under its own version, so that one that lags cannot admit a flow.
@@ -19,37 +15,33 @@ type denialScan struct {
 	cursor   int
 }
 
-// FindDenial returns the policy of version that denies flow, which may be inbound, or nil.
-func (t *Table) FindDenial(version *config.Config, flow *Flow) *policy.Policy {
+// FindDenial returns the policy of version that denies flow, which may be inbound, or nil. version has the routes of the flow's segment.
+func (t *Table) FindDenial(version *rib.Table, flow *Flow) *policy.Policy {
 	if !version.Policies.HasDenials() {
 		return nil
 	}
 	var tuple policy.FiveTuple
-	if flow.tuple != nil {
-		tuple = flow.tuple.key.FiveTuple()
+	if !flow.tuple.IsZero() {
+		tuple = flow.tuple.FiveTuple()
 	}
-	if flow.state == stateInbound {
-		return version.FindDenial(flow.path.Site, flow.policy, tuple.Reverse())
+	if flow.isRemoteInitiator {
+		return version.FindDenial(flow.route.Site(), flow.getPolicyID(), tuple.Reverse())
 	}
-	return version.FindDenial(t.site, flow.policy, tuple)
+	return version.FindDenial(t.options.Site, flow.getPolicyID(), tuple)
 }
 
-// isBindingDenied judges a record that would create an inbound binding, or give one its tuple.
-func (t *Table) isBindingDenied(peer *peer, record *wire.FlowRecord) bool {
-	if peer.deniedByID[ID(record.ID)] != nil {
-		return true
-	}
+func (t *Table) findActiveDenial(flow *Flow) *policy.Policy {
 	if t.isCatchingUp || !t.config.Policies.HasDenials() {
-		return false
+		return nil
 	}
-	if bound := peer.inboundByID[ID(record.ID)]; bound != nil && (bound.tuple != nil || TupleKey(record.Tuple).IsZero()) {
-		return false
+	return t.FindDenial(t.options.GetRoutes(flow.getSegment()), flow)
+}
+
+func (f *Flow) getSegment() mesh.SegmentID {
+	if f.pending != nil {
+		return f.pending.key.class.Segment
 	}
-	var tuple policy.FiveTuple
-	if key := TupleKey(record.Tuple); !key.IsZero() {
-		tuple = key.FiveTuple()
-	}
-	return t.config.FindDenial(peer.site, policy.ID(record.Policy), tuple) != nil
+	return f.route.Segment
 }
 
 // startDenialScan makes the next calls of Advance end the flows that the active version denies.
@@ -61,51 +53,15 @@ func (t *Table) startDenialScan(now mesh.Time) {
 }
 
 func (t *Table) continueDenialScan(now mesh.Time) {
-	t.denialScan.cursor = t.Scan(t.denialScan.cursor, func(flow *Flow) bool {
-		switch denial := t.FindDenial(t.config.Config, flow); {
-		case denial == nil:
-		case flow.state == stateInbound:
-			t.denyBinding(now, t.peerBySite[flow.path.Site], flow)
-		case flow.state == statePending:
-			flow.policy = denial.ID
-			t.completeOpen(now, flow, t.stampDecision(now, mesh.Decision{Reason: mesh.ReasonDenied}), mesh.Routine, Event{Kind: EventDecided})
+	t.denialScan.cursor = t.slots.scanFlows(t.denialScan.cursor, func(flow *Flow) bool {
+		switch {
+		case t.findActiveDenial(flow) == nil:
+		case flow.pending != nil:
+			t.decideFlow(now, flow, EventDecided)
 		default:
-			t.closeFlow(now, flow, CauseDenied)
+			t.closeFlow(now, flow, Event{Cause: CauseDenied})
 		}
 		return true
 	})
 	t.denialScan.isActive = t.denialScan.cursor != 0
-}
-
-// denyBinding removes an inbound binding and tells its owner, which may skip the version that denies it.
-func (t *Table) denyBinding(now mesh.Time, peer *peer, flow *Flow) {
-	t.unbindFlow(now, peer, flow, CauseDenied)
-	if peer.deniedByID == nil {
-		peer.deniedByID = make(map[ID]*Flow)
-	}
-	peer.deniedByID[flow.id], flow.sequence = flow, t.lastSequence+1
-	t.enqueueDenial(now, peer, flow)
-}
-
-func (t *Table) enqueueDenial(now mesh.Time, peer *peer, flow *Flow) {
-	flow.flags &^= flagInUrgentQueue | flagInRoutineQueue
-	peer.enqueueFlow(flow, mesh.Routine)
-	t.scheduleFlushByUrgency(now, peer, mesh.Routine)
-}
-
-// repeatDenials queues the unacknowledged denials again, because a resync or the lack of a session discards them.
-func (t *Table) repeatDenials(now mesh.Time, peer *peer) {
-	if len(peer.deniedByID) == 0 || t.sender.GetWireVersion(peer.site) == 0 {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(peer.deniedByID)) {
-		t.enqueueDenial(now, peer, peer.deniedByID[id])
-	}
-}
-
-// applyDenial ends the owned flow with id, unless it has left peer.
-func (t *Table) applyDenial(now mesh.Time, peer *peer, id ID) {
-	if flow := t.owned[id]; flow != nil && (flow.path.Site == peer.site || flow.getRecordSite() == peer.site) {
-		t.closeFlow(now, flow, CauseDenied)
-	}
 }

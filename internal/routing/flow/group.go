@@ -2,181 +2,97 @@ package flow
 
 import (
 	"iter"
-	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 )
 
-// Group is a non-empty set of owned flows with the same paths, destination, policy and offer. Only the table
-// modifies its fields. Flows whose policy or service was deleted keep a group of their own.
+// Group is a path group or a mirror, with its destination and its policy under the active version. Only the table modifies its fields.
 type Group struct {
+	*pathgroup.Group
 	Path        mesh.Path
 	Second      mesh.SecondPath
 	Destination mesh.Destination
 	Policy      *policy.Policy
-	Offer       *Offer // nil if the flows have none
 
-	key              groupKey
-	peerIndex        int32 // index in peer.groups
-	peer             *peer
-	flows            flowSet
-	activityCounts   [ActivityCount]int32
-	rate             units.Rate
-	earliestDwellEnd mesh.Time // a lower bound over flows
-	latestDwellEnd   mesh.Time // an upper bound over flows
-	bindingSendTime  mesh.Time // when an unacknowledged binding of its flows last took Path
-	suspensionTime   mesh.Time // mesh.Never unless Policy forbids Path
-	move             *move     // nil unless a MoveGroup is unfinished
+	changeTime    mesh.Time     // of its last decision
+	changeAge     time.Duration // the age of the measurements behind that decision
+	reportIndex   int           // the members below it may lack the event of that decision; 0 unless it is in Table.changes
+	eligibleCount int           // of the owned members that may have a second path
+	isSelected    bool          // the selector has it
+	isRestored    bool          // it stems from an earlier process
 }
 
-type groupKey struct {
-	paths, offered    pathPair
-	policy            policy.ID
-	service           mesh.ServiceID
-	mayHaveSecondPath bool
+// getGroup returns nil if group is nil, or has had no event yet.
+func getGroup(group *pathgroup.Group) (resolved *Group) {
+	if group != nil {
+		resolved, _ = group.Attachment.(*Group)
+	}
+	return resolved
 }
 
-// MayHaveSecondPath reports whether the data plane and the rate of each flow allow a second path.
-func (g *Group) MayHaveSecondPath() bool { return g.key.mayHaveSecondPath }
+// MayHaveSecondPath reports whether the data plane and the rate of the flows allow a second path.
+func (g *Group) MayHaveSecondPath() bool { return g.Class().MayHaveSecondPath }
 
-// Len returns the number of flows.
-func (g *Group) Len() int { return len(g.flows) }
-
-// Rate returns the summed rate of the flows.
-func (g *Group) Rate() units.Rate { return g.rate }
-
-// IsMoving reports whether a MoveGroup call is unfinished.
-func (g *Group) IsMoving() bool { return g.move != nil }
-
-// Flows iterates over the flows. The caller may move or close the current flow.
-func (g *Group) Flows() iter.Seq[*Flow] { return g.flows.all() }
-
-// Movable is Flows restricted to the flows whose dwell time has expired. After a
-// complete iteration that leaves none in the group, it is O(1) until one expires.
-func (g *Group) Movable(now mesh.Time) iter.Seq[*Flow] {
-	return func(yield func(*Flow) bool) {
-		if now < g.earliestDwellEnd {
-			return
-		}
-		earliestDwellEnd := mesh.Never
-		for flow := range g.flows.all() {
-			if flow.dwellEnd <= now && !yield(flow) {
+// Groups iterates over the owned groups that may have flows. The table must not change during the iteration.
+func (t *Table) Groups() iter.Seq[*Group] {
+	return func(yield func(*Group) bool) {
+		for base := range t.groups.Groups() {
+			if group := getGroup(base); group != nil && group.isSelected && !yield(group) {
 				return
 			}
-			if flow.group == g {
-				earliestDwellEnd = min(earliestDwellEnd, flow.dwellEnd)
-			}
 		}
-		g.earliestDwellEnd = earliestDwellEnd
 	}
 }
 
-// HasMovableFlow reports whether the dwell time of any flow has expired.
-func (g *Group) HasMovableFlow(now mesh.Time) bool {
-	for range g.Movable(now) {
-		return true
+// MoveGroup is pathgroup.Table.MoveGroup. The events of the group's flows follow, at most workLimit in a wake-up.
+func (t *Table) MoveGroup(now mesh.Time, group *Group, decision pathgroup.Decision) error {
+	if decision.MeasurementAge > 0 {
+		t.changes.measurementAge = decision.MeasurementAge + now.Sub(decision.Time)
 	}
-	return false
+	err := t.groups.MoveGroup(now, group.Group, decision)
+	t.changes.measurementAge = 0
+	return err
 }
 
-// HasDwellingFlow reports whether any flow is within its dwell time. Once none is, it is O(1).
-func (g *Group) HasDwellingFlow(now mesh.Time) bool {
-	if now < g.latestDwellEnd && !slices.ContainsFunc(g.flows, func(flow *Flow) bool { return now < flow.dwellEnd }) {
-		g.latestDwellEnd = now
-	}
-	return now < g.latestDwellEnd
+// mayHaveFlows is true for every group of a gateway with a forwarder, because flows whose path has failed may send nothing.
+func (t *Table) mayHaveFlows(group *pathgroup.Group) bool {
+	return !group.IsClosed() && (group.CountMembers() > 0 || t.forwarder != nil)
 }
 
-// permitsAnyFlow reports whether m permits the move of at least one flow.
-func (g *Group) permitsAnyFlow(now mesh.Time, m *transition) bool {
-	return m.check(now, mesh.Never) == nil || m.check(now, 0) == nil && g.HasMovableFlow(now)
+// updateSelection must follow each change of the result of mayHaveFlows.
+func (t *Table) updateSelection(now mesh.Time, group *Group) {
+	t.setSelected(now, group, group.IsOwned && t.mayHaveFlows(group.Group))
 }
 
-// extendDwellBounds must follow every change of a flow's dwellEnd in the group.
-func (g *Group) extendDwellBounds(dwellEnd mesh.Time) {
-	g.earliestDwellEnd, g.latestDwellEnd = min(g.earliestDwellEnd, dwellEnd), max(g.latestDwellEnd, dwellEnd)
-}
-
-// getGroup returns the group with key. A new group is registered when its first flow joins.
-func (t *Table) getGroup(now mesh.Time, key groupKey) *Group {
-	group := t.groups[key]
-	if group == nil {
-		group = &Group{Path: key.paths.first, Second: key.paths.second, key: key, earliestDwellEnd: mesh.Never}
-		group.peer = t.getPeer(now, group.Path.Site)
-		group.Destination, group.Policy = t.resolveGroupKey(key)
-	}
-	return group
-}
-
-func (t *Table) resolveGroupKey(key groupKey) (mesh.Destination, *policy.Policy) {
-	if service := t.resolveService(key.service); service != nil {
-		return mesh.Destination{Service: service.ID}, t.resolvePolicy(key.policy)
-	}
-	return mesh.Destination{Site: key.paths.first.Site}, t.resolvePolicy(key.policy)
-}
-
-// resolveGroup gives a registered group the destination and the policy that its key has now.
-func (t *Table) resolveGroup(now mesh.Time, group *Group) {
-	destination, flowPolicy := t.resolveGroupKey(group.key)
-	if destination == group.Destination && flowPolicy.ID == group.Policy.ID {
-		group.Policy = flowPolicy
+func (t *Table) setSelected(now mesh.Time, group *Group, isSelected bool) {
+	if isSelected == group.isSelected {
 		return
 	}
-	t.selector.RemoveGroup(now, group)
-	group.Destination, group.Policy = destination, flowPolicy
-	t.selector.AddGroup(now, group)
+	if group.isSelected = isSelected; isSelected {
+		t.contacts.addDestination(group.Path.Site)
+		t.options.Selector.AddGroup(now, group)
+	} else {
+		t.options.Selector.RemoveGroup(now, group)
+	}
+}
+
+// resolveGroup brings the exported fields of group up to date with its route and the active version.
+func (t *Table) resolveGroup(now mesh.Time, group *Group) {
+	destination, flowPolicy := mesh.Destination{Site: group.Site()}, t.resolvePolicy(group.PolicyID())
+	if service := t.resolveService(group.Service); service != nil {
+		destination = mesh.Destination{Service: service.ID}
+	}
+	if group.isSelected &&
+		(group.Path != group.Paths.Primary || group.Second != group.Paths.Second || group.Destination != destination || group.Policy.ID != flowPolicy.ID) {
+		t.setSelected(now, group, false)
+	}
+	group.Path, group.Second, group.Destination, group.Policy = group.Paths.Primary, group.Paths.Second, destination, flowPolicy
+	t.updateSelection(now, group)
 }
 
 func (t *Table) resolvePolicy(id policy.ID) *policy.Policy {
-	return t.config.ResolvePolicy(t.site, id)
-}
-
-// changeGroup moves flow to a group with the same paths.
-func (t *Table) changeGroup(now mesh.Time, flow *Flow, target *Group) {
-	t.leaveGroup(now, flow)
-	flow.isCopyingPaused = target.Second.IsPaused
-	t.joinGroup(now, flow, target)
-}
-
-func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
-	flow.group = group
-	group.flows.add(flow)
-	group.activityCounts[flow.activity]++
-	group.rate += flow.rate
-	group.extendDwellBounds(flow.dwellEnd)
-	t.uplinks.add(flow)
-	if group.Len() == 1 {
-		t.groups[group.key] = group
-		t.updateSuspensionTime(now, group, t.suspensionTimes)
-		group.peerIndex = int32(len(group.peer.groups))
-		group.peer.groups = append(group.peer.groups, group)
-		if !group.peer.isDestination {
-			group.peer.isDestination, t.destinationPeers = true, append(t.destinationPeers, group.peer)
-			t.summary.addSite(group.peer.site)
-			t.log.putSite(now, group.peer.site)
-		}
-		if group.Offer != nil {
-			t.offeringGroups = append(t.offeringGroups, group)
-		}
-		t.selector.AddGroup(now, group)
-	}
-}
-
-func (t *Table) leaveGroup(now mesh.Time, flow *Flow) {
-	group := flow.group
-	t.uplinks.remove(flow)
-	flow.group = nil
-	group.flows.remove(flow)
-	group.activityCounts[flow.activity]--
-	group.rate -= flow.rate
-	if group.Len() == 0 {
-		delete(t.groups, group.key)
-		groups, lastIndex := group.peer.groups, len(group.peer.groups)-1
-		groups[lastIndex].peerIndex = group.peerIndex
-		groups[group.peerIndex], groups[lastIndex] = groups[lastIndex], nil
-		group.peer.groups, group.move = groups[:lastIndex], nil
-		t.selector.RemoveGroup(now, group)
-	}
+	return t.config.ResolvePolicy(t.options.Site, id)
 }

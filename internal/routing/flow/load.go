@@ -1,15 +1,11 @@
 package flow
 
 import (
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// maxLoadSampleCount bounds the inbound bindings that MeasureLoad visits. It estimates a larger set from a sample.
-const maxLoadSampleCount = 2048
-
-// Load describes the owned flows and inbound bindings on one path.
+// Load describes the owned and the inbound flows on one path.
 type Load struct {
 	Rates               [mesh.PriorityCount]units.Rate // in each direction, by priority
 	HasFlows            bool
@@ -18,46 +14,39 @@ type Load struct {
 
 // MeasureLoad returns the load of path.
 func (t *Table) MeasureLoad(path mesh.Path) (load Load) {
-	peer := t.peerBySite[path.Site]
-	if peer == nil {
-		return load
-	}
 	active := mesh.SecondPath{Path: path}
-	for _, group := range peer.groups {
-		if group.Path == path || group.Second == active {
-			load.addFlows(group.Policy, group.rate)
-		}
-	}
-	stride := 1 + len(peer.inbound)/maxLoadSampleCount
-	for index := 0; index < len(peer.inbound); index += stride {
-		if flow := peer.inbound[index]; flow.path == path || flow.getSecondPath() == active {
-			load.addFlows(t.resolvePolicy(flow.policy), flow.rate*units.Rate(stride))
+	for _, base := range t.groups.ListSiteGroups(path.Site) {
+		if group := getGroup(base); group != nil && (group.Path == path || group.Second == active) && t.mayHaveFlows(base) {
+			load.Rates[group.Policy.Priority] += group.Rate()
+			load.HasFlows, load.HasNonCriticalFlows = true, load.HasNonCriticalFlows || !group.Policy.IsCritical()
 		}
 	}
 	return load
 }
 
-func (l *Load) addFlows(flowPolicy *policy.Policy, rate units.Rate) {
-	l.Rates[flowPolicy.Priority] += rate
-	l.HasFlows, l.HasNonCriticalFlows = true, l.HasNonCriticalFlows || !flowPolicy.IsCritical()
-}
-
-// uplinkLoads sums the owned flows and the inbound bindings on each local uplink.
-type uplinkLoads [mesh.MaxUplinks]struct {
-	rate, copyRate units.Rate
-	flowCount      int
-}
-
-func (l *uplinkLoads) add(flow *Flow)    { l.addMultiple(flow, 1) }
-func (l *uplinkLoads) remove(flow *Flow) { l.addMultiple(flow, -1) }
-
-func (l *uplinkLoads) addMultiple(flow *Flow, factor int) {
-	rate := flow.rate * units.Rate(factor)
-	l[flow.path.Local].rate += rate
-	l[flow.path.Local].flowCount += factor
-	if flow.getSecondPath().IsActive() {
-		l[flow.secondPath.Local].copyRate += rate
-	} else if flow.group != nil && flow.group.key.offered.second.IsActive() { // so that many offers cannot exceed a budget together
-		l[flow.group.key.offered.second.Path.Local].copyRate += rate
+// PeerFlowCount returns the number of owned flows on paths to site, and that of its inbound flows.
+func (t *Table) PeerFlowCount(site mesh.SiteID) (ownedCount, inboundCount int) {
+	for _, group := range t.groups.ListSiteGroups(site) {
+		if group.IsOwned {
+			ownedCount += group.FlowCount()
+		} else {
+			inboundCount += group.FlowCount()
+		}
 	}
+	return ownedCount, inboundCount
+}
+
+// UplinkRate returns the summed rate of the owned and the inbound flows on a local uplink.
+func (t *Table) UplinkRate(uplink mesh.UplinkIndex) units.Rate {
+	return t.groups.GetUplinkLoad(uplink).Rate
+}
+
+// UplinkCopyRate returns the summed rate, in each direction, of the copies on a local uplink.
+func (t *Table) UplinkCopyRate(uplink mesh.UplinkIndex) units.Rate {
+	return t.groups.GetUplinkLoad(uplink).CopyRate
+}
+
+// UplinkFlowCount returns the number of owned and inbound flows on a local uplink.
+func (t *Table) UplinkFlowCount(uplink mesh.UplinkIndex) int {
+	return t.groups.GetUplinkLoad(uplink).FlowCount
 }

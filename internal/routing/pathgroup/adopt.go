@@ -18,6 +18,8 @@ func (t *Table) adoptGroup(now mesh.Time, record *wire.GroupRecord) {
 		// The last move may have been just now, so the dwell time starts again.
 		adopted := &Group{class: newClass(state, state.Paths.Second.Exists()), dwellEnd: mesh.Never, standbyEnd: now.Add(dwellTime), isAdopted: true}
 		t.createGroup(now, record.Label, adopted, state, mesh.Urgent)
+		t.adoptionDoubtEnd = now.Add(OrphanTimeout)
+		t.getSiteState(site).doubtEnd = t.adoptionDoubtEnd
 		adopted.usage.hasUsedStandby.Store(true)
 		t.emitEvent(now, Event{Kind: EventRestored, Group: adopted})
 		t.reviewSuspension(now, adopted)

@@ -14,7 +14,7 @@ const (
 	EventChanged
 	// EventClosed reports the end of a group or mirror. An EventLeft for each of its members precedes it.
 	EventClosed
-	// EventJoined reports a new inbound member, or an owned one of an earlier process.
+	// EventJoined reports a new member, or an owned one of an earlier process.
 	EventJoined
 	// EventLeft reports the end of a member.
 	EventLeft

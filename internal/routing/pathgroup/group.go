@@ -17,6 +17,8 @@ const joinMargin = 50 * time.Millisecond
 // Group is an owned group or a mirror. Only the core's goroutine may use it, and only the table modifies it.
 type Group struct {
 	*Route
+	// Attachment belongs to the table's user.
+	Attachment any
 	delivery
 
 	isTracked, isClosed bool
@@ -24,6 +26,7 @@ type Group struct {
 	declaredRate        units.Rate // the sum over members
 	measuredRate        units.Rate
 	activeFlowCount     int
+	load                UplinkLoad // its share of the table's sums
 	reviewTime          mesh.Time
 	activityTime        mesh.Time // of the last packet, placement or, at a mirror, record
 	siteIndex           int       // in siteState.groups
@@ -39,7 +42,9 @@ type Group struct {
 	forbiddenTime  mesh.Time // since when the policy forbids the primary path, or 0
 	refreshTime    mesh.Time // when the record is sent again without a change
 	epochRevision  uint32    // the first revision with Epoch
+	isJoinable     bool      // the directory may give it to new flows
 	isAdopted      bool      // a remote site returned it, and it has not moved since
+	mayBeMove      bool      // see Placement
 	isSplit        bool      // it has one flow, though the count of a second can be 2
 	parent         *Group    // see split.go
 	pendingMembers []*Member // likewise
@@ -56,6 +61,18 @@ func (g *Group) FlowCount() int { return max(len(g.members), g.activeFlowCount) 
 
 // Members iterates over the members. The table must not change during the iteration.
 func (g *Group) Members() iter.Seq[*Member] { return slices.Values(g.members) }
+
+// CountMembers returns the number of members.
+func (g *Group) CountMembers() int { return len(g.members) }
+
+// GetMember returns the member at index. The end of a member gives its index to the last one, so a visit in descending order misses none.
+func (g *Group) GetMember(index int) *Member { return g.members[index] }
+
+// IsClosed reports whether the group or mirror has ended.
+func (g *Group) IsClosed() bool { return g.isClosed }
+
+// DwellEnd returns the end of an owned group's dwell time. It is 0 before the first move, and mesh.Never until a move is acknowledged.
+func (g *Group) DwellEnd() mesh.Time { return g.dwellEnd }
 
 // IsDwelling reports whether only a failure permits a path change of an owned group at now.
 func (g *Group) IsDwelling(now mesh.Time) bool { return now < g.dwellEnd }
@@ -76,6 +93,10 @@ type Placement struct {
 	RateCap units.Rate
 	// Urgency is that of a new group's record. Urgent makes it reach the remote site with the first packet.
 	Urgency mesh.Urgency
+	// IsForMember means that the decision applies to one member only, so that no flow of the data plane joins by it.
+	IsForMember bool
+	// MayBeMove means that a silent site may hold the flows on other paths, so their dwell time starts now.
+	MayBeMove bool
 }
 
 // placementKey is what two placements must have in common to share a group.
@@ -85,17 +106,18 @@ type placementKey struct {
 	second        mesh.SecondPath
 	reason        mesh.Reason
 	isProvisional bool
+	mayBeMove     bool
 }
 
 func (g *Group) getPlacementKey() placementKey {
-	return placementKey{g.class, g.Paths.Primary, g.Paths.Second, g.Reason, g.IsProvisional}
+	return placementKey{g.class, g.Paths.Primary, g.Paths.Second, g.Reason, g.IsProvisional, g.mayBeMove}
 }
 
 // OpenGroup returns the group for the flows that have waited for placement, which must have a path. It reuses a group that has
 // those paths and has never moved, also one of an earlier version.
 // Until the evidence expires, Directory.JoinGroup gives that group to further flows of class.
 func (t *Table) OpenGroup(now mesh.Time, class Class, placement Placement) (*Group, error) {
-	key := placementKey{class, placement.Path, placement.Second, placement.Reason, t.isProvisional}
+	key := placementKey{class, placement.Path, placement.Second, placement.Reason, t.isProvisional, placement.MayBeMove}
 	group := t.reusableGroups[key]
 	if group == nil {
 		if len(t.groups) >= t.options.MaxGroups {
@@ -103,21 +125,37 @@ func (t *Table) OpenGroup(now mesh.Time, class Class, placement Placement) (*Gro
 		}
 		state := wire.GroupState{Segment: class.Segment, Service: class.Destination.Service, Policy: uint32(class.Policy)}
 		state.GroupDecision = t.describeDecision(placement.Reason, mesh.PathSet{Primary: placement.Path, Second: placement.Second})
-		group = t.createGroup(now, t.allocateLabel(), &Group{class: class}, &state, placement.Urgency)
+		group = t.createGroup(now, t.allocateLabel(), &Group{class: class, mayBeMove: placement.MayBeMove}, &state, placement.Urgency)
 		t.reusableGroups[key] = group
 		t.emitEvent(now, Event{Kind: EventOpened, Group: group})
 	}
 	group.rateCap, group.activityTime = placement.RateCap, now
-	expiryTime := now.Add(mesh.MaxMeasurementAge - placement.MeasurementAge)
-	for path := range group.Paths.ListFlowPaths() {
-		expiryTime = min(expiryTime, t.options.Prober.GetEvidence(now, path).RoundTripTime.Add(mesh.MaxRoundTripAge))
+	if placement.MayBeMove {
+		group.dwellEnd = mesh.Never
+		t.resendEpoch(now, group)
 	}
-	t.directory.allowJoins(class, openGroup{handle: group.Handle, version: t.options.Config.Version, expiryTime: expiryTime.Add(-joinMargin)})
+	if !placement.IsForMember {
+		t.allowJoins(now, group, placement.MeasurementAge)
+	}
 	return group, nil
 }
 
+func (t *Table) allowJoins(now mesh.Time, group *Group, measurementAge time.Duration) {
+	expiryTime := now.Add(mesh.MaxMeasurementAge - measurementAge)
+	for path := range group.Paths.ListFlowPaths() {
+		expiryTime = min(expiryTime, t.options.Prober.GetEvidence(now, path).RoundTripTime.Add(mesh.MaxRoundTripAge))
+	}
+	t.directory.allowJoins(group.class, openGroup{handle: group.Handle, version: t.options.Config.Version, expiryTime: expiryTime.Add(-joinMargin)})
+	group.isJoinable = true
+}
+
 // SuspendJoins makes new flows of the class of an owned group wait for the next OpenGroup. It is for a suspicion or a breach of its paths.
-func (t *Table) SuspendJoins(group *Group) { t.directory.suspendJoins(group.class, group.Handle) }
+func (t *Table) SuspendJoins(group *Group) {
+	if group.isJoinable {
+		group.isJoinable = false
+		t.directory.suspendJoins(group.class, group.Handle)
+	}
+}
 
 // SuspendAllJoins is SuspendJoins for every group. It is for a drain, a withdrawal or a resumption from a pause.
 func (t *Table) SuspendAllJoins() { t.directory.suspendAllJoins() }
@@ -168,8 +206,8 @@ func (t *Table) storeGroup(group *Group) {
 
 // setRoute replaces the core's view of group, and returns the previous one.
 func (t *Table) setRoute(group *Group, next *Route) (previous *Route) {
-	t.addLoad(&group.Paths, -group.Rate())
-	t.addLoad(&next.Paths, group.Rate())
+	t.addLoad(group, -1)
+	defer t.addLoad(group, 1)
 	if next.Site() != group.Site() {
 		t.getSiteState(group.Site()).removeGroup(group)
 		t.getSiteState(next.Site()).addGroup(group)
@@ -178,11 +216,12 @@ func (t *Table) setRoute(group *Group, next *Route) (previous *Route) {
 	return previous
 }
 
-// setRates changes the two inputs of Group.Rate.
+// setRates changes the two inputs of Group.Rate. It must also follow a change of Group.FlowCount.
 func (t *Table) setRates(group *Group, declared, measured units.Rate) {
-	previous := group.Rate()
+	t.addLoad(group, -1)
 	group.declaredRate, group.measuredRate = declared, measured
-	t.addLoad(&group.Paths, group.Rate()-previous)
+	group.load = UplinkLoad{Rate: group.Rate(), FlowCount: group.FlowCount()}
+	t.addLoad(group, 1)
 	if group.rateCap > 0 && group.Rate() >= group.rateCap {
 		group.rateCap = 0
 		t.endJoins(group)
@@ -200,6 +239,26 @@ func (t *Table) announceEpoch(now mesh.Time, group *Group, urgency mesh.Urgency)
 	t.sendGroup(now, group, urgency)
 	t.outbox.preferPath(group.Paths.Primary)
 	group.epochRevision = group.revision
+}
+
+// resendEpoch treats the epoch of an owned group as unconfirmed again, so that packets too can rebuild a complete mirror.
+func (t *Table) resendEpoch(now mesh.Time, group *Group) {
+	next := *group.Route
+	next.isEpochUnconfirmed = true
+	t.setRoute(group, &next)
+	t.storeGroup(group)
+	t.announceEpoch(now, group, mesh.Urgent)
+}
+
+// SetService gives an owned group another ID of its service, or 0 if only its site remains. It then takes no new flows.
+func (t *Table) SetService(now mesh.Time, group *Group, service mesh.ServiceID) {
+	t.endJoins(group)
+	next := *group.Route
+	next.Service = service
+	t.setRoute(group, &next)
+	group.class = newClass(&next.GroupState, group.class.MayHaveSecondPath)
+	t.storeGroup(group)
+	t.sendGroup(now, group, mesh.Routine)
 }
 
 // confirmGroup follows an acknowledgement of an owned group's record. The dwell time starts only now, so that it holds at the remote site too.
@@ -227,6 +286,7 @@ func (t *Table) closeGroup(now mesh.Time, group *Group, cause Cause) {
 	for len(group.members) > 0 {
 		t.dropMember(now, group.members[len(group.members)-1], cause)
 	}
+	group.activeFlowCount = 0
 	t.setRates(group, 0, 0)
 	group.isClosed = true
 	t.getSiteState(group.Site()).removeGroup(group)

@@ -2,6 +2,7 @@ package pathgroup
 
 import (
 	"fmt"
+	"math/bits"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -19,6 +20,8 @@ type Member struct {
 	Rate units.Rate
 	// IsForwarded marks a connection of the built-in forwarder, which is a member only while it splits off.
 	IsForwarded bool
+	// Attachment belongs to the table's user.
+	Attachment any
 
 	delivery
 	version        uint64 // that placed it
@@ -31,6 +34,9 @@ type Member struct {
 
 // Group returns the group or mirror of m, or nil if m has ended.
 func (m *Member) Group() *Group { return m.group }
+
+// IsSplitting reports whether m waits for the end of SplitMember.
+func (m *Member) IsSplitting() bool { return m.pendingGroup != nil }
 
 // Version returns that of the flow's last decision: its placement, or a later move of its group. m must not have ended.
 func (m *Member) Version() uint64 { return max(m.version, m.group.Version) }
@@ -99,19 +105,21 @@ func (t *Table) AllocateMemberID() MemberID {
 	return t.lastMemberID
 }
 
-// AddMember adds a flow with the ID, Key and Rate of description to an owned group. The group must be the result of OpenGroup
+// AddMember adds a flow with the ID, Key, Rate and Attachment of description to an owned group. The group must be the result of OpenGroup
 // or Directory.JoinGroup at now, or that of a query for the flow's tuple.
 func (t *Table) AddMember(now mesh.Time, group *Group, description Member, urgency mesh.Urgency) (*Member, error) {
 	if len(t.members.byID) >= t.options.MaxMembers {
 		return nil, fmt.Errorf("%w: the limit is %d owned members", ErrTableFull, t.options.MaxMembers)
 	}
-	member := &Member{ID: description.ID, Key: description.Key, Rate: description.Rate, handle: t.directory.allocateHandle()}
+	member := &Member{ID: description.ID, Key: description.Key, Rate: description.Rate, Attachment: description.Attachment}
+	member.handle = t.directory.allocateHandle()
 	if !group.isAdopted { // Restoring a flow is no decision.
 		member.version = t.options.Config.Version
 	}
 	t.linkMember(member, group)
 	t.members.addMember(member)
 	t.saveMember(now, member, urgency)
+	t.emitEvent(now, Event{Kind: EventJoined, Group: group, Member: member})
 	return member, nil
 }
 
@@ -131,12 +139,17 @@ func (t *Table) CountMembers() (ownedCount, inboundCount int) {
 	return len(t.members.byID), len(t.inboundMembers.byID)
 }
 
-// SetMemberRate changes the rate of an owned member.
+// SetMemberRate changes the rate of an owned member. The remote site learns only of a change of its four highest bits.
 func (t *Table) SetMemberRate(now mesh.Time, member *Member, rate units.Rate) {
-	if rate != member.Rate {
-		t.changeMemberRate(member, rate)
+	previous := member.Rate
+	if t.changeMemberRate(member, rate); quantizeRate(rate) != quantizeRate(previous) {
 		t.saveMember(now, member, mesh.Routine)
 	}
+}
+
+func quantizeRate(rate units.Rate) units.Rate {
+	shift := max(bits.Len64(uint64(rate))-4, 0)
+	return rate >> shift << shift
 }
 
 // RemoveMember ends an owned member. For an inbound one, it tells the owner that a policy denies the flow.

@@ -23,6 +23,10 @@ type Evidence struct {
 	RoundTripTime, AnswerTime mesh.Time
 	IsMissing                 bool // a packet of the path is overdue
 	HasFailed                 bool // in P5's sense, by a verdict that is still valid
+	// HasStreamFailed means that its dense data has stopped for as long as P5 demands, which suffices for a group with a second path.
+	HasStreamFailed bool
+	// HasAnswered means that an answer to a probe, however late, has arrived within mesh.MaxMeasurementAge.
+	HasAnswered bool
 	// SiteSilence is for how long probes have been sent to the path's site without an answer on any path. Pauses do not count.
 	SiteSilence time.Duration
 }
@@ -69,6 +73,9 @@ func (t *Table) MoveGroup(now mesh.Time, group *Group, decision Decision) error 
 		changed = t.describeDecision(decision.Reason, next)
 		changed.Epoch, group.isAdopted = group.Epoch+1, false
 		changed.IsSuspended = group.IsSuspended && next.Primary == group.Paths.Primary
+		if next.Primary == group.Paths.Primary && !next.Second.Exists() { // The flows stay under the version that chose the path that they have.
+			changed.Version, changed.IsProvisional = group.Version, group.IsProvisional
+		}
 	}
 	if group.Paths.IsChangedBy(next) {
 		group.dwellEnd = mesh.Never
@@ -94,7 +101,10 @@ func (t *Table) checkMove(now mesh.Time, group *Group, decision *Decision, next 
 	var present Evidence
 	for path := range current.ListFlowPaths() {
 		evidence := prober.GetEvidence(now, path)
-		present.IsMissing, present.HasFailed = present.IsMissing || evidence.IsMissing, present.HasFailed || evidence.HasFailed
+		// The verdict on a very slow path precedes the answers to its requests. Only a failover's deadline justifies that.
+		mayWait := evidence.HasAnswered && decision.Reason == mesh.ReasonDefaultPath
+		hasFailed := (evidence.HasFailed || evidence.HasStreamFailed && current.Second.Exists()) && !mayWait
+		present.IsMissing, present.HasFailed = present.IsMissing || evidence.IsMissing, present.HasFailed || hasFailed
 	}
 	isFailover, isChange := decision.Reason == mesh.ReasonPathFailed, current.IsChangedBy(*next)
 	isUncheckedDefault := decision.Reason == mesh.ReasonDefaultPath && prober.GetEvidence(now, next.Primary).SiteSilence >= mesh.MaxMeasurementAge
@@ -176,7 +186,7 @@ func (t *Table) commitDecision(now mesh.Time, group *Group, decision wire.GroupD
 // reviewSuspension handles an edit that forbids the primary path of an owned group while no permitted one delivers. The group may then
 // neither move (P3) nor end (P4). So once it has had time to move, it keeps its paths, and neither end sends its packets.
 func (t *Table) reviewSuspension(now mesh.Time, group *Group) {
-	if group.parent != nil {
+	if group.parent != nil || t.isCatchingUp {
 		return
 	}
 	path := group.Paths.Primary

@@ -82,6 +82,7 @@ type outbox struct {
 	peers        map[mesh.SiteID]*peer
 	activePeers  []*peer   // those with queued items or updates in flight
 	serviceTime  mesh.Time // no active peer has work before this time
+	urgentTime   mesh.Time // of the first urgent change since the last transmission, or mesh.Never
 	lastSequence uint64
 	writer       wire.GroupWriter
 	record       wire.GroupRecord
@@ -96,6 +97,7 @@ type peer struct {
 	urgency       mesh.Urgency // the highest of the queued items
 	flushTime     mesh.Time    // mesh.Never while the queues are empty
 	preferredPath mesh.Path
+	arrivalPath   mesh.Path    // of the last message from the site
 	updates       []sentUpdate // in order of sendTime
 	inFlightCount int          // of the updates that have not timed out
 	attempt       int          // consecutive timeouts
@@ -117,7 +119,7 @@ type sentItem struct {
 
 func newOutbox(options *Options, processNonce uint32) outbox {
 	return outbox{
-		prober: options.Prober, sender: options.Sender, peers: make(map[mesh.SiteID]*peer), serviceTime: mesh.Never,
+		prober: options.Prober, sender: options.Sender, peers: make(map[mesh.SiteID]*peer), serviceTime: mesh.Never, urgentTime: mesh.Never,
 		lastSequence: uint64(1+processNonce%processNonceMask) << processNonceShift,
 	}
 }
@@ -131,6 +133,8 @@ func (o *outbox) enqueueChange(now mesh.Time, site mesh.SiteID, changed item, ur
 	}
 	if urgency == mesh.Routine {
 		now = now.Add(routineDelay)
+	} else {
+		o.urgentTime = min(o.urgentTime, now)
 	}
 	changed.getDelivery().revision++
 	o.enqueueItem(p, changed, urgency, now)
@@ -171,12 +175,23 @@ func (o *outbox) preferPath(path mesh.Path) {
 	p.preferredPath, p.attempt = path, 0
 }
 
+// recordArrival notes a message on path. After a restart or an outage, that may be the only path known to deliver.
+func (o *outbox) recordArrival(now mesh.Time, path mesh.Path) {
+	if p := o.peers[path.Site]; p != nil {
+		if p.arrivalPath = path; p.attempt >= lossAttempt && p.preferredPath != path {
+			p.preferredPath = path
+			o.retryNow(now, path.Site)
+		}
+	}
+}
+
 // retryNow repeats the updates in flight to site, which has become reachable.
 func (o *outbox) retryNow(now mesh.Time, site mesh.SiteID) {
 	if p := o.peers[site]; p != nil && p.isActive {
 		p.attempt = 0
 		p.expediteTimeouts(now)
 		o.schedulePeer(p, now)
+		o.urgentTime = min(o.urgentTime, now)
 	}
 }
 
@@ -187,7 +202,7 @@ func (o *outbox) dropPeers(isDropped func(mesh.SiteID) bool) {
 
 // transmit handles the timeouts and transmissions that are due.
 func (o *outbox) transmit(now mesh.Time) {
-	if now < o.serviceTime {
+	if o.urgentTime = mesh.Never; now < o.serviceTime {
 		return
 	}
 	nextTime := mesh.Never
@@ -275,7 +290,7 @@ func (o *outbox) appendRecords(p *peer) (items []sentItem) {
 	queryCount := 0
 	for index := range p.queues {
 		for queue := &p.queues[index]; len(*queue) > 0; *queue = (*queue)[1:] {
-			if len(o.writer.Bytes())+wire.MaxGroupRecordSize > wire.MaxMessageSize || len(items) == maxRecordsPerUpdate || queryCount == maxQueriesPerUpdate {
+			if !hasRoom(&o.writer, len(items), 1) || queryCount == maxQueriesPerUpdate {
 				return items
 			}
 			next := (*queue)[0]
@@ -298,7 +313,10 @@ func (o *outbox) appendRecords(p *peer) (items []sentItem) {
 // selectPath alternates between the path of the last decision, which P6 relies on, and the live paths, because that one may have died since.
 func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path mesh.Path, timeout time.Duration) {
 	path, roundTrip, isLive := o.prober.SelectControlPath(now, p.site, p.attempt/2)
-	if !isLive || p.attempt%2 == 0 && p.preferredPath.Site != 0 {
+	if !isLive {
+		path = p.arrivalPath
+	}
+	if path.Site == 0 || p.attempt%2 == 0 && p.preferredPath.Site != 0 {
 		path = p.preferredPath
 	}
 	switch {

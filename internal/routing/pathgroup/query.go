@@ -30,20 +30,19 @@ type Answer struct {
 type query struct {
 	answer          Answer
 	deadline        mesh.Time
-	unansweredCount int // 0 once it has ended
+	unansweredSites []mesh.SiteID // empty once it has ended
 }
 
 // siteQuery is the item that asks one site.
 type siteQuery struct {
 	delivery
 	*query
-	isAnswered bool
 }
 
 // fillRecord implements item.
 func (q *siteQuery) fillRecord(_ mesh.SiteID, record *wire.GroupRecord) bool {
 	record.Kind, record.Key = wire.RecordQuery, q.answer.Key
-	return q.unansweredCount > 0
+	return len(q.unansweredSites) > 0
 }
 
 type queryIndex struct {
@@ -58,7 +57,7 @@ func (t *Table) QueryTuple(now mesh.Time, key mesh.ConnectionKey, sites []mesh.S
 	if t.queries.byKey[key] != nil {
 		return
 	}
-	started := &query{answer: Answer{Key: key}, deadline: now.Add(timeout), unansweredCount: len(sites)}
+	started := &query{answer: Answer{Key: key}, deadline: now.Add(timeout), unansweredSites: slices.Clone(sites)}
 	if len(sites) == 0 {
 		t.endQuery(now, started)
 		return
@@ -69,22 +68,37 @@ func (t *Table) QueryTuple(now mesh.Time, key mesh.ConnectionKey, sites []mesh.S
 	}
 }
 
+// GetQueryState returns the sites that have not answered the running query for key, if any, and the group that another has named, or nil.
+func (t *Table) GetQueryState(now mesh.Time, key mesh.ConnectionKey) (unansweredSites []mesh.SiteID, group *Group) {
+	if running := t.queries.byKey[key]; running != nil {
+		return running.unansweredSites, t.FindGroup(now, running.answer.handle)
+	}
+	return nil, nil
+}
+
+// EndQuery gives the query for key, if one is running, its timeout now.
+func (t *Table) EndQuery(now mesh.Time, key mesh.ConnectionKey) {
+	if running := t.queries.byKey[key]; running != nil {
+		running.answer.IsIncomplete = true
+		t.endQuery(now, running)
+	}
+}
+
 func (t *Table) expireQueries(now mesh.Time) {
 	if now < t.queries.expiryTime {
 		return
 	}
 	t.queries.expiryTime = now.Add(queryExpiryInterval)
 	t.queries.running = slices.DeleteFunc(t.queries.running, func(running *query) bool {
-		if running.unansweredCount > 0 && now >= running.deadline {
-			running.answer.IsIncomplete = true
-			t.endQuery(now, running)
+		if len(running.unansweredSites) > 0 && now >= running.deadline {
+			t.EndQuery(now, running.answer.Key)
 		}
-		return running.unansweredCount == 0
+		return len(running.unansweredSites) == 0
 	})
 }
 
 func (t *Table) endQuery(now mesh.Time, ended *query) {
-	ended.unansweredCount = 0
+	ended.unansweredSites = nil
 	delete(t.queries.byKey, ended.answer.Key)
 	group := t.FindGroup(now, ended.answer.handle)
 	if group != nil {
@@ -121,16 +135,16 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 			continue
 		}
 		asked, isQuery := items[record.Answer.QueryIndex].item.(*siteQuery)
-		if !isQuery || asked.isAnswered || asked.unansweredCount == 0 {
+		if !isQuery || !slices.Contains(asked.unansweredSites, site) {
 			continue
 		}
 		var group *Group
 		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
 			group = t.learnGroup(now, site, &records[index-1])
 		}
-		asked.isAnswered = true
+		asked.unansweredSites = slices.DeleteFunc(asked.unansweredSites, func(other mesh.SiteID) bool { return other == site })
 		asked.answer.mergeAnswer(site, &record.Answer, group)
-		if asked.unansweredCount--; asked.unansweredCount == 0 {
+		if len(asked.unansweredSites) == 0 {
 			t.endQuery(now, asked.query)
 		}
 	}

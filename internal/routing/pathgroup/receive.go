@@ -15,6 +15,7 @@ type siteState struct {
 	// creates neither, because it could revive what was removed. Its record is deferred, so no tombstones are needed.
 	removalSequence  uint64
 	orphanExpiryTime mesh.Time // of the members that it has not sent again since its restart
+	doubtEnd         mesh.Time // OrphanTimeout after it last returned a group that the local site had forgotten
 }
 
 func (t *Table) getSiteState(site mesh.SiteID) *siteState {
@@ -56,15 +57,10 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	t.outbox.retryNow(now, site)
 }
 
-// sendOwnedState treats every epoch as unconfirmed again, so that packets too can rebuild a complete mirror.
 func (t *Table) sendOwnedState(now mesh.Time, state *siteState) {
 	for _, group := range state.groups {
 		if group.IsOwned {
-			next := *group.Route
-			next.isEpochUnconfirmed = true
-			t.setRoute(group, &next)
-			t.storeGroup(group)
-			t.announceEpoch(now, group, mesh.Urgent)
+			t.resendEpoch(now, group)
 			t.sendMembers(now, group)
 		}
 	}
@@ -84,6 +80,7 @@ func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 
 func (t *Table) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage, records []wire.GroupRecord) {
 	items, silence := t.outbox.handleAck(now, path, ack)
+	t.outbox.recordArrival(now, path)
 	for _, sent := range items {
 		switch acknowledged := sent.item.(type) {
 		case *Group:
@@ -111,6 +108,7 @@ func (t *Table) handleUpdate(now mesh.Time, path mesh.Path, update *wire.GroupMe
 		t.HandlePeerRestart(now, path.Site)
 	}
 	state.processNonce = nonce
+	defer t.outbox.recordArrival(now, path)
 	ack := wire.GroupMessage{Type: wire.MessageGroupAck, Sequence: update.Sequence}
 	var queryIndexes []uint16
 	for index := range records {

@@ -32,6 +32,7 @@ func (t *Table) restoreGroup(now mesh.Time, content *slotContent) {
 		mirror := t.directory.addMirrorLocked(route).group
 		t.trackGroup(now, mirror)
 		t.outbox.enqueueChange(now, mirror.Site(), mirror, mesh.Urgent)
+		t.outbox.preferPath(mirror.Paths.Primary)
 		return
 	}
 	group := &Group{Route: route, class: newClass(&record.State, content.mayHaveSecondPath), dwellEnd: content.dwellEnd}
@@ -66,8 +67,9 @@ func (t *Table) restoreMember(now mesh.Time, content *slotContent) {
 }
 
 // Start reports the state of the previous process as events. NewTable cannot, because their receivers need the table.
-// It must precede every other call but Directory.
-func (t *Table) Start(now mesh.Time) {
+// It must precede every other call but Directory. See SetCatchingUp for isCatchingUp.
+func (t *Table) Start(now mesh.Time, isCatchingUp bool) {
+	t.isCatchingUp = isCatchingUp
 	for _, group := range slices.Collect(t.Groups()) {
 		t.emitEvent(now, Event{Kind: EventRestored, Group: group})
 		for _, member := range group.members {

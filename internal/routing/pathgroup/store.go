@@ -13,17 +13,25 @@ import (
 //	CRC-32C of the rest (4) | slot index (4) | remote site (4) | serial number (4) | dwell end (8) | flags (1) | wire.GroupRecord | zeros
 //
 // A crash can interrupt a write, and losing a group in the middle of its move could undo the previous one. So each write goes
-// to slot 0 first, and openStore repeats the one that it finds there.
+// to slot 0 first, and openStore repeats the one that it finds there. Slot 1 holds only the flag of doubt.go.
 const (
 	slotSize       = 128
 	slotsPerBlock  = mesh.RuntimeBlockSize / slotSize
 	checksumSize   = 4
 	journalSlot    = 0
+	doubtSlot      = 1
 	slotHeaderSize = checksumSize + 21
 
 	slotMayHaveSecondPath = 0x01
 
 	_ = uint(slotSize - slotHeaderSize - wire.MaxGroupRecordSize) // Every record must fit.
+)
+
+const (
+	// MemoryFormat names the layout of a slot. It must change with that layout, so that no process misreads the memory of another release.
+	MemoryFormat = "pathgroup 1"
+	// MaxBlockCount is the runtime memory that a table with the default limits can use: groups, mirrors, members and pending splits.
+	MaxBlockCount = (3*DefaultMaxGroups+DefaultMaxMembers)/slotsPerBlock + 2
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -43,12 +51,15 @@ type store struct {
 	memory    mesh.RuntimeMemory
 	blocks    []*mesh.RuntimeBlock
 	freeSlots []uint32
+	doubtFlag *byte // in doubtSlot; the core alone uses it
 }
 
 // openStore returns the store in memory, and the contents of its used slots.
 func openStore(memory mesh.RuntimeMemory) (s *store, contents []slotContent) {
 	s = &store{memory: memory, blocks: memory.ListBlocks()}
+	defer func() { s.doubtFlag = &s.getSlot(doubtSlot)[0] }()
 	if len(s.blocks) == 0 {
+		s.addBlock()
 		return s, nil
 	}
 	slotCount := uint32(len(s.blocks) * slotsPerBlock)
@@ -56,7 +67,7 @@ func openStore(memory mesh.RuntimeMemory) (s *store, contents []slotContent) {
 		*s.getSlot(last.handle.getSlot()) = *s.getSlot(journalSlot)
 	}
 	contents = make([]slotContent, 0, slotCount)
-	for index := slotCount - 1; index > journalSlot; index-- {
+	for index := slotCount - 1; index > doubtSlot; index-- {
 		if content, ok := decodeSlot(s.getSlot(index)); ok && content.site != 0 && content.handle.getSlot() == index {
 			contents = append(contents, content)
 		} else {
@@ -70,13 +81,17 @@ func (s *store) getSlot(index uint32) *[slotSize]byte {
 	return (*[slotSize]byte)(s.blocks[index/slotsPerBlock][index%slotsPerBlock*slotSize:])
 }
 
+func (s *store) addBlock() {
+	firstIndex := uint32(max(len(s.blocks)*slotsPerBlock, doubtSlot+1))
+	s.blocks = append(s.blocks[:len(s.blocks):len(s.blocks)], s.memory.AddBlock())
+	for index := uint32(len(s.blocks)*slotsPerBlock) - 1; index >= firstIndex; index-- {
+		s.freeSlots = append(s.freeSlots, index)
+	}
+}
+
 func (s *store) allocateSlot() uint32 {
 	if len(s.freeSlots) == 0 {
-		firstIndex := uint32(max(len(s.blocks)*slotsPerBlock, journalSlot+1))
-		s.blocks = append(s.blocks[:len(s.blocks):len(s.blocks)], s.memory.AddBlock())
-		for index := uint32(len(s.blocks)*slotsPerBlock) - 1; index >= firstIndex; index-- {
-			s.freeSlots = append(s.freeSlots, index)
-		}
+		s.addBlock()
 	}
 	index := s.freeSlots[len(s.freeSlots)-1]
 	s.freeSlots = s.freeSlots[:len(s.freeSlots)-1]

@@ -63,6 +63,8 @@ type Options struct {
 	Sender Sender
 	// Memory holds the groups, the mirrors and the owned members.
 	Memory mesh.RuntimeMemory
+	// HasLostState means that an earlier process may have had groups that Memory lacks.
+	HasLostState bool
 	// OnEvent must not call the table's mutating methods.
 	OnEvent func(Event)
 	// IsServiceSite reports whether site is one of those of a service, which may be an implicit one or 0.
@@ -78,8 +80,13 @@ type Options struct {
 
 // Table holds the groups and mirrors of one gateway. It is not safe for concurrent use.
 type Table struct {
-	options       Options
-	isProvisional bool
+	options          Options
+	isProvisional    bool
+	isCatchingUp     bool
+	doubtEnd         mesh.Time // see doubt.go
+	adoptionDoubtEnd mesh.Time // the latest siteState.doubtEnd
+
+	ownedFlowCount, inboundFlowCount int
 
 	directory *Directory
 	outbox    outbox
@@ -112,6 +119,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	}
 	store, slots := openStore(options.Memory)
 	t.directory = newDirectory(store, options.MaxGroups, random.Uint32())
+	t.startDoubt()
 	t.restoreSlots(now, slots)
 	return t
 }
@@ -125,11 +133,13 @@ func (t *Table) Advance(now mesh.Time) {
 	t.updateMirrors(now)
 	t.reviewGroups(now)
 	t.expireQueries(now)
+	t.advanceDoubt(now)
 	t.outbox.transmit(now)
 }
 
-// NextDeadline returns when a transmission is due, or mesh.Never.
-func (t *Table) NextDeadline() mesh.Time { return t.outbox.serviceTime }
+// NextDeadline returns a time that is not in the future if an urgent record awaits Advance, and otherwise mesh.Never.
+// Routine records and timeouts wait for a tick.
+func (t *Table) NextDeadline() mesh.Time { return t.outbox.urgentTime }
 
 // SetProvisional sets whether later decisions are marked provisional.
 func (t *Table) SetProvisional(isProvisional bool) {
@@ -138,6 +148,10 @@ func (t *Table) SetProvisional(isProvisional bool) {
 		t.SuspendAllJoins()
 	}
 }
+
+// SetCatchingUp sets whether the configuration may be out of date, so that it may neither suspend nor resume a group (P2).
+// SetConfig must follow.
+func (t *Table) SetCatchingUp(isCatchingUp bool) { t.isCatchingUp = isCatchingUp }
 
 // SetConfig activates next. It moves no group, and suspends all joins. The groups and mirrors of a revoked site end.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
@@ -178,16 +192,51 @@ func (t *Table) FindGroup(now mesh.Time, handle Handle) *Group {
 	}
 }
 
-// UplinkLoad sums the rates of the owned groups and the mirrors on a local uplink.
-type UplinkLoad struct{ Rate, CopyRate units.Rate }
+// FindKnownGroup returns the owned group or the mirror of route, which may be nil, as of the last event. It returns nil if there is none.
+func (t *Table) FindKnownGroup(route *Route) (group *Group) {
+	switch {
+	case route == nil:
+	case route.IsOwned:
+		group = t.groups[route.Label]
+	default:
+		group, _ = t.directory.findMirror(mirrorKey{route.Site(), route.Label})
+	}
+	return group
+}
+
+// ListSiteGroups returns the owned groups that lead to site, and its mirrors. The slice is valid until the table changes.
+func (t *Table) ListSiteGroups(site mesh.SiteID) []*Group {
+	if state := t.sites[site]; state != nil {
+		return state.groups
+	}
+	return nil
+}
+
+// UplinkLoad sums the owned groups and the mirrors on a local uplink.
+type UplinkLoad struct {
+	Rate, CopyRate units.Rate
+	FlowCount      int
+}
+
+// CountFlows returns the sums of Group.FlowCount over the owned groups and over the mirrors.
+func (t *Table) CountFlows() (ownedCount, inboundCount int) {
+	return t.ownedFlowCount, t.inboundFlowCount
+}
 
 // GetUplinkLoad returns the load of a local uplink.
 func (t *Table) GetUplinkLoad(uplink mesh.UplinkIndex) UplinkLoad { return t.loads[uplink] }
 
-// addLoad adds rate, which may be negative, to the uplinks of paths.
-func (t *Table) addLoad(paths *mesh.PathSet, rate units.Rate) {
-	t.loads[paths.Primary.Local].Rate += rate
-	if paths.Second.IsActive() {
-		t.loads[paths.Second.Path.Local].CopyRate += rate
+// addLoad adds the load of group to the sums, or subtracts it if sign is -1.
+func (t *Table) addLoad(group *Group, sign int) {
+	rate, flowCount := units.Rate(sign)*group.load.Rate, sign*group.load.FlowCount
+	t.loads[group.Paths.Primary.Local].Rate += rate
+	t.loads[group.Paths.Primary.Local].FlowCount += flowCount
+	if group.Paths.Second.IsActive() {
+		t.loads[group.Paths.Second.Path.Local].CopyRate += rate
+	}
+	if group.IsOwned {
+		t.ownedFlowCount += flowCount
+	} else {
+		t.inboundFlowCount += flowCount
 	}
 }

@@ -120,6 +120,9 @@ func (m *Monitor) LastRoundTripTime() mesh.Time {
 // The peer had read every request that was sent before then.
 func (m *Monitor) AnswerTime() mesh.Time { return m.answerTime }
 
+// EchoArrivalTime returns when the last completed round trip ended, or 0.
+func (m *Monitor) EchoArrivalTime() mesh.Time { return m.echoArrivalTime }
+
 // LastArrivalTime returns when the latest probe arrived, or 0.
 func (m *Monitor) LastArrivalTime() mesh.Time { return m.inbound.arrivalTime }
 

@@ -129,13 +129,7 @@ func (c *Controller) SetConfig(next *config.Config) {
 	}
 }
 
-// HandleFlowEvent notes that the flows of a path have changed.
-func (c *Controller) HandleFlowEvent(event *flow.Event) {
-	c.RecordPathUse(event.Time, event.Decision.Path)
-	c.RecordPathUse(event.Time, event.Decision.Second.Path)
-}
-
-// RecordPathUse is HandleFlowEvent for one path.
+// RecordPathUse notes that the flows of path have changed.
 func (c *Controller) RecordPathUse(now mesh.Time, path mesh.Path) {
 	if path == (mesh.Path{}) {
 		return

@@ -42,32 +42,26 @@ func (s *Steering) setGrants(now mesh.Time, states []selector.PathState) {
 	}
 }
 
-func (s *Steering) hashFlow(owned *flow.Flow) float64 {
-	return grant.Hash(s.prober.Site().ID, uint64(owned.ID()))
+func (s *Steering) hashGroup(group *flow.Group) float64 {
+	return grant.Hash(s.prober.Site().ID, uint64(group.Label))
 }
 
-// isInShare reports whether owned is among the flows that plan moves now.
-func (s *Steering) isInShare(plan *selector.Plan, owned *flow.Flow) bool {
+// isInShare reports whether group is among those that plan moves now.
+func (s *Steering) isInShare(plan *selector.Plan, group *flow.Group) bool {
 	if plan.IsShareGranted {
-		return s.hashFlow(owned) < plan.Share
+		return s.hashGroup(group) < plan.Share
 	}
 	return s.random.Float64() < plan.Share
 }
 
-// requestGrant asks for the admission of the flows that plan has left in group.
+// requestGrant asks for the admission of a group that plan has left on its path.
 func (s *Steering) requestGrant(now mesh.Time, plan *selector.Plan, group *flow.Group) {
 	demand, priority := plan.Demand, group.Policy.Priority
-	if demand.Uplinks == 0 || !s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
+	if demand.Uplinks == 0 || group.IsDwelling(now) && !plan.OverridesDwell || !s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
 		return
 	}
-	flows, added := group.Movable(now), wire.Demand{Uplinks: demand.Uplinks, Alternatives: demand.Alternatives}
-	if plan.OverridesDwell {
-		flows = group.Flows()
-	}
-	for owned := range flows {
-		grant.AddFlow(&added, owned.Rate(), s.hashFlow(owned))
-	}
-	if added.FlowCount > 0 {
+	added := wire.Demand{Uplinks: demand.Uplinks, Alternatives: demand.Alternatives}
+	if grant.AddFlow(&added, group.Rate(), s.hashGroup(group)); added.FlowCount > 0 {
 		s.grants.AddDemand(demand.Path, priority, added)
 	}
 }

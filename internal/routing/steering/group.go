@@ -5,6 +5,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -19,10 +20,10 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 	described := selector.Group{
 		Policy: flowPolicy, Paths: s.states, Second: group.Second, Timers: u.timers, Elapsed: s.elapsed,
 		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
-		HasDwellingFlow: group.HasDwellingFlow(now),
+		HasDwellingFlow: group.IsDwelling(now),
 	}
-	if offer := group.Offer; offer != nil {
-		described.Offer, described.IsOfferTentative = offer.Decision.Decision, offer.IsTentative
+	if move := s.findPendingMove(group); move != nil {
+		described.Offer, described.IsOfferTentative = move.Decision.Decision, move.isTentative
 	}
 	return described
 }
@@ -38,7 +39,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 		s.monitorSecondPaths(&described.Paths[0], described.Policy)
 	}
 	s.states = s.appendPathStates(s.states, now, site, u.path, group.Second.Path)
-	described.Paths, described.HasMovableFlow, described.ProbingDuration = s.states, group.HasMovableFlow(now), s.prober.ProbingDuration(now, 0)
+	described.Paths, described.HasMovableFlow, described.ProbingDuration = s.states, !group.IsDwelling(now), s.prober.ProbingDuration(now, 0)
 	for _, other := range u.groups {
 		described.PathRate += other.Rate()
 	}
@@ -90,11 +91,13 @@ func (s *Steering) monitorSecondPaths(first *selector.PathState, flowPolicy *pol
 func (s *Steering) describeCapacities(now mesh.Time, group *flow.Group, described *selector.Group) {
 	local, remote, current := s.prober.Site().Uplinks, s.config.Site(group.Path.Site).Uplinks, &described.Paths[0]
 	current.Capacity = min(local[group.Path.Local].Capacity, remote[group.Path.Remote].Capacity)
-	described.IsGreedy = current.Capacity > 0 && group.Rate()/units.Rate(group.Len()) > units.Rate(estimator.LightLoadShare*float64(current.Capacity))
+	described.IsGreedy = current.Capacity > 0 && group.Rate()/units.Rate(max(group.FlowCount(), 1)) > units.Rate(estimator.LightLoadShare*float64(current.Capacity))
 	if !selector.IsFull(current, described.PathRate) && (!described.IsReviewDue || group.Rate() == 0) {
 		return
 	}
-	described.FastestRate = findFastestFlow(now, group).Rate()
+	if described.FastestRate = group.Rate(); group.CountMembers() > 1 { // The forwarder's fast flows split off by themselves.
+		described.FastestRate = findFastestMember(group).Rate
+	}
 	var remoteRates [mesh.MaxUplinks]units.Rate
 	for index := range described.Paths {
 		state := &described.Paths[index]
@@ -112,11 +115,11 @@ func (s *Steering) describeCapacities(now mesh.Time, group *flow.Group, describe
 	}
 }
 
-// findFastestFlow returns the flow of group with the highest rate among those outside their dwell time.
-func findFastestFlow(now mesh.Time, group *flow.Group) (fastest *flow.Flow) {
-	for movable := range group.Movable(now) {
-		if fastest == nil || movable.Rate() > fastest.Rate() {
-			fastest = movable
+// findFastestMember returns the member of group with the highest rate.
+func findFastestMember(group *flow.Group) (fastest *pathgroup.Member) {
+	for member := range group.Members() {
+		if fastest == nil || member.Rate > fastest.Rate {
+			fastest = member
 		}
 	}
 	return fastest

@@ -25,7 +25,7 @@ type pathInUse struct {
 	strictest      policy.SLA
 	hasCritical    bool
 	isPermitted    bool // by every policy
-	needsEveryTick bool // a group has an offer, or has or may get a second path
+	needsEveryTick bool // a group has a pending move, or has or may get a second path
 
 	// The strictest SLA of the flows that have used the path, for which it is watched until watchEndTime.
 	watchedSLA   policy.SLA
@@ -51,6 +51,7 @@ type pathInUse struct {
 func (s *Steering) AddGroup(now mesh.Time, group *flow.Group) {
 	u := s.acquirePathInUse(now, group.Path)
 	u.groups = append(u.groups, group)
+	s.groupCount++
 	if group.Second.Exists() {
 		s.acquirePathInUse(now, group.Second.Path).secondPathGroupCount++
 	}
@@ -78,6 +79,8 @@ func (u *pathInUse) carriesCopies() bool { return u != nil && u.secondPathGroupC
 
 // RemoveGroup implements flow.Selector.
 func (s *Steering) RemoveGroup(now mesh.Time, group *flow.Group) {
+	s.cancelMove(group)
+	s.groupCount--
 	u := s.inUseByPath[group.Path]
 	index := slices.Index(u.groups, group)
 	u.groups, u.isStale, u.emptyTime = slices.Delete(u.groups, index, index+1), true, now
@@ -109,7 +112,7 @@ func (s *Steering) refreshPathInUse(now mesh.Time, u *pathInUse) bool {
 		}
 	}
 	if u.isStale && u.monitor != nil {
-		u.summarizeGroups()
+		s.summarizeGroups(u)
 		rate := probe.RateNormal
 		if (u.hasCritical || slices.ContainsFunc(u.groups, s.needsFastFailover)) && s.strategy != selector.StrategyConventional {
 			rate = probe.RateFast
@@ -137,10 +140,10 @@ func (s *Steering) refreshEmptyPath(now mesh.Time, u *pathInUse) bool {
 	return false
 }
 
-func (u *pathInUse) summarizeGroups() {
+func (s *Steering) summarizeGroups(u *pathInUse) {
 	u.isStale, u.hasCritical, u.isPermitted = false, false, true
 	u.needsEveryTick = slices.ContainsFunc(u.groups, func(group *flow.Group) bool {
-		return group.Offer != nil || group.Second.Exists() || group.MayHaveSecondPath() && group.Policy.Redundancy != policy.RedundancyNone
+		return s.findPendingMove(group) != nil || group.Second.Exists() || group.MayHaveSecondPath() && group.Policy.Redundancy != policy.RedundancyNone
 	})
 	if len(u.groups) == 0 {
 		u.timers.BreachTime = 0
@@ -162,7 +165,7 @@ func (u *pathInUse) summarizeGroups() {
 
 // reviewPathInUse steps the groups on the path of u if anything may have changed for them, and samples the path faster if it is marginal.
 func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
-	if u.monitor != nil && u.monitor.IsSlow() && slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasDwellingFlow(now) }) {
+	if u.monitor != nil && u.monitor.IsSlow() && slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.IsDwelling(now) }) {
 		s.prober.PrepareVerdict(now, u.monitor)
 	}
 	current := s.describePathInUse(now, u)
@@ -176,6 +179,9 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	}
 	if len(u.groups) == 0 {
 		return
+	}
+	if current.Liveness != selector.LivenessUp || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
+		s.suspendJoins(u)
 	}
 	if current.Liveness != selector.LivenessUp {
 		s.markFailing(u)
@@ -223,6 +229,13 @@ func (s *Steering) detectBreach(now mesh.Time, u *pathInUse, current *selector.P
 		}
 	case timers.BreachTime == 0:
 		timers.BreachTime = now
+	}
+}
+
+// suspendJoins makes the forwarder ask for a decision before it adds a flow to the path of u.
+func (s *Steering) suspendJoins(u *pathInUse) {
+	for _, group := range u.groups {
+		s.table.PathGroups().SuspendJoins(group.Group)
 	}
 }
 

@@ -63,7 +63,7 @@ func (u *pathInUse) hasUncertainHeavyLoss(now mesh.Time, path *selector.PathStat
 func (u *pathInUse) hasHeavyLoss(now mesh.Time, path *selector.PathState) bool {
 	const heavyLossPercent = 8
 	return u.strictest.LossPercent >= policy.NoLossLimit && path.Estimate.Mean.LossPercent > heavyLossPercent && !u.monitor.IsFallback() &&
-		slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasMovableFlow(now) })
+		slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return !group.IsDwelling(now) })
 }
 
 // watchPath keeps sampling a lossy path that flows have left. Its samples would otherwise expire, and the flows return.

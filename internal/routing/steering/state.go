@@ -6,7 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
-	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -49,30 +49,30 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 	return state
 }
 
-// moveDurationPerFlow is twice the time that the offer and the commit of one flow take on an idle core.
-const moveDurationPerFlow = 8 * time.Microsecond
+// These are twice the times that the move of a group, and the event of one of its members, take on an idle core.
+const moveDurationPerGroup, moveDurationPerMember = 8 * time.Microsecond, time.Microsecond
 
 // estimateMoveDuration returns the time for a failover of all owned flows, which may share the failed uplink.
 func (s *Steering) estimateMoveDuration() time.Duration {
-	return time.Duration(s.table.OwnedCount()) * moveDurationPerFlow
+	memberCount, _ := s.table.PathGroups().CountMembers()
+	return time.Duration(s.groupCount)*moveDurationPerGroup + time.Duration(memberCount)*moveDurationPerMember
 }
 
 // GetEvidence implements flow.Selector. A path that the inventory no longer has counts as a failed one.
-func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
+func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) pathgroup.Evidence {
 	if !s.isEnabled {
-		return flow.Evidence{}
+		return pathgroup.Evidence{}
 	}
 	monitor := s.getMonitor(path)
 	if monitor == nil {
-		return flow.Evidence{IsMissing: true, HasFailed: true}
+		return pathgroup.Evidence{IsMissing: true, HasFailed: true}
 	}
+	evidence := pathgroup.Evidence{RoundTripTime: monitor.LastRoundTripTime(), AnswerTime: monitor.EchoArrivalTime()}
 	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
-		return flow.Evidence{
-			IsMissing: true, HasFailed: monitor.HasFailed(now), HasStreamFailed: monitor.HasStreamFailed(now),
-			EarlierRoundTripTime: monitor.LastRoundTripTime(), HasAnswered: monitor.HasAnswered(now),
-		}
+		evidence.IsMissing, evidence.HasFailed, evidence.HasStreamFailed = true, monitor.HasFailed(now), monitor.HasStreamFailed(now)
+		evidence.HasAnswered, evidence.SiteSilence = monitor.HasAnswered(now), s.prober.ProbingDuration(now, monitor.Peer.LastRoundTripTime())
 	}
-	return flow.Evidence{RoundTripTime: monitor.LastRoundTripTime()}
+	return evidence
 }
 
 // RequestRoundTrip implements flow.Selector.

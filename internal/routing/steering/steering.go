@@ -1,6 +1,6 @@
 // Package steering connects the flow table to the prober and the selector.
 //
-// It describes paths and flows to the selector as values (state.go, group.go), and executes the plans that come back (execute.go): for
+// It describes paths and flows to the selector as values (state.go, group.go), and executes the plans that come back (execute.go, pending_move.go): for
 // new flows (place.go), and for the flows on each path in use (path_in_use.go). It also finds the metered and relayed paths that
 // nothing measures until a plan asks for them (path_search.go, relayed_path.go), and pauses the measurements that find
 // nothing better (measure.go, backoff.go). It holds every timer, and makes no choice between paths.
@@ -18,16 +18,13 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/grant"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-const (
-	// PeerIdleTimeout is how long a peer stays active after its last flow.
-	PeerIdleTimeout = 5 * time.Minute
-	// maxMovesPerTick bounds the flows that are moved one by one between two ticks, so that probing never stalls.
-	maxMovesPerTick = 100_000
-)
+// PeerIdleTimeout is how long a peer stays active after its last flow.
+const PeerIdleTimeout = 5 * time.Minute
 
 // Options configures a Steering.
 type Options struct {
@@ -35,7 +32,7 @@ type Options struct {
 	Config   *config.Config
 	Random   *rand.Rand
 	Prober   *probe.Prober
-	Sender   flow.Sender
+	Sender   pathgroup.Sender
 	Budget   *budget.Budget
 	Grants   *grant.Holder // may be nil
 }
@@ -46,7 +43,7 @@ type Steering struct {
 	config   *config.Config
 	random   *rand.Rand
 	prober   *probe.Prober
-	sender   flow.Sender
+	sender   pathgroup.Sender
 	planner  *selector.Planner
 	table    *flow.Table
 	grants   *grant.Holder
@@ -58,10 +55,14 @@ type Steering struct {
 	enableTime  mesh.Time
 	inUseByPath map[mesh.Path]*pathInUse
 	pathsInUse  []*pathInUse
+	groupCount  int
 	failing     []*pathInUse // those whose path is not up, which cannot wait for a tick
 	services    map[serviceKey]serviceChoice
 	searches    map[searchKey]*pathSearch
 	backoff     searchBackoff
+
+	pendingMoves       []*pendingMove // may contain ended ones
+	pendingMoveByGroup map[*flow.Group]*pendingMove
 
 	alternativeWaits map[searchKey]alternativeWait
 	replacedPaths    map[mesh.Path]mesh.Time   // until when each counts as removed; see markReplacedPaths
@@ -72,7 +73,6 @@ type Steering struct {
 	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
 	hasNewInput  bool          // a path changed state or passed a test since the last Advance
 	deadline     mesh.Time     // the earliest RetryTime of a plan
-	moveBudget   int           // how many flows may still be moved one by one in this tick
 
 	// Scratch space.
 	states     []selector.PathState
@@ -85,17 +85,18 @@ type Steering struct {
 func New(now mesh.Time, options Options) *Steering {
 	return &Steering{
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
-		planner:          selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
-		budget:           options.Budget,
-		grants:           options.Grants,
-		inUseByPath:      make(map[mesh.Path]*pathInUse),
-		services:         make(map[serviceKey]serviceChoice),
-		searches:         make(map[searchKey]*pathSearch),
-		backoff:          newSearchBackoff(),
-		alternativeWaits: make(map[searchKey]alternativeWait),
-		replacedPaths:    make(map[mesh.Path]mesh.Time),
-		silentSites:      make(map[mesh.SiteID]mesh.Time),
-		lastTickTime:     now, deadline: mesh.Never,
+		planner:            selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
+		budget:             options.Budget,
+		grants:             options.Grants,
+		inUseByPath:        make(map[mesh.Path]*pathInUse),
+		services:           make(map[serviceKey]serviceChoice),
+		searches:           make(map[searchKey]*pathSearch),
+		backoff:            newSearchBackoff(),
+		pendingMoveByGroup: make(map[*flow.Group]*pendingMove),
+		alternativeWaits:   make(map[searchKey]alternativeWait),
+		replacedPaths:      make(map[mesh.Path]mesh.Time),
+		silentSites:        make(map[mesh.SiteID]mesh.Time),
+		lastTickTime:       now, deadline: mesh.Never,
 	}
 }
 
@@ -127,6 +128,7 @@ func (s *Steering) HandleStateChange(path mesh.Path) {
 	clear(s.services)
 	if u := s.inUseByPath[path]; u != nil {
 		s.markFailing(u)
+		s.suspendJoins(u)
 	}
 }
 
@@ -137,7 +139,7 @@ func (s *Steering) HandleTestPassed() { s.hasNewInput = true }
 func (s *Steering) Tick(now mesh.Time) {
 	// A stall must not release the moves of its whole duration at once.
 	s.elapsed = min(now.Sub(s.lastTickTime), 2*s.prober.TickInterval())
-	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
+	s.lastTickTime, s.hasNewInput = now, true
 	s.prefetchPathsInUse()
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
@@ -167,6 +169,7 @@ func (s *Steering) Advance(now mesh.Time) {
 	}
 	s.hasNewInput = false
 	s.stepFailingPaths(now)
+	s.retryMoves(now)
 	s.grants.SendRequests(now)
 	s.elapsed, s.deadline = 0, max(s.deadline, now.Add(probe.DeadlineGranularity))
 	s.table.RetryPending(now)

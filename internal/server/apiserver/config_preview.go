@@ -90,7 +90,7 @@ func (s *configService) countEndedFlows(ctx context.Context, next *config.Config
 			active, nextRoutes = g.RouteTable(), g.Routes().Preview(next, mesh.DefaultSegment)
 		}
 		cursor = g.Flows().Scan(cursor, func(live *flow.Flow) bool {
-			info, denial := live.Info(), g.Flows().FindDenial(next, live)
+			info, denial := live.Info(), g.Flows().FindDenial(nextRoutes, live)
 			key := impactKey{active.ResolvePolicy(s.localSite, info.Policy).Name, info.Decision.Path}
 			if denial != nil && key.path.Site != 0 {
 				ended.denied[impactKey{denial.Name, key.path}]++
@@ -151,10 +151,10 @@ func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, n
 		} else if service != nil {
 			sites, isKept = service.Sites, false
 		}
-		if isKept || !g.Config().HasPath(s.localSite, group.Path) {
+		if isKept || group.FlowCount() == 0 || !g.Config().HasPath(s.localSite, group.Path) {
 			continue
 		}
-		move := gateway.PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len()}
+		move := gateway.PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.FlowCount()}
 		for index := 0; index < len(sites) && move.Decision.Path.Site == 0; index++ {
 			move.Decision.Path = s.findRemainingPath(now, g, next, sites[index], group.Policy)
 		}

@@ -22,9 +22,8 @@ type holderState struct {
 	sharedFlows map[flow.ID]bool
 	leaseEnds   map[flow.ID]mesh.Time // of the flows that the stream last claimed with lease_seconds
 	// pendingFlows were pending when the stream was told of them, and it has not claimed them since.
-	pendingFlows       map[flow.ID]bool
-	hasSeenPendingFlow bool
-	answeredFlow       flow.ID // the flow whose decision last answered an open of the stream
+	pendingFlows map[flow.ID]bool
+	answeredFlow flow.ID // the flow whose decision last answered an open of the stream
 
 	changedPolicies map[policy.ID]bool // those whose flows must be reported with a new priority
 	priorityChanges chan struct{}      // signaled when changedPolicies grows
@@ -101,24 +100,6 @@ func (h *holderState) forgetFlow(id flow.ID) {
 	delete(h.sharedFlows, id)
 	delete(h.pendingFlows, id)
 	delete(h.leaseEnds, id)
-}
-
-// replacePendingID ends the pending ID of decided for the subscribers that may have been told of it.
-func (s *flowService) replacePendingID(decided *flow.Event) {
-	closed := flow.Event{Kind: flow.EventClosed, Cause: flow.CauseSuperseded, Successor: decided.ID, Time: decided.Time, Info: decided.Info}
-	closed.ID, closed.Decision.Decision = decided.PendingID, mesh.Decision{Reason: mesh.ReasonPending}
-	for _, subscriber := range s.subscribers {
-		if subscriber.hasSeenPendingFlow {
-			subscriber.addNotification(flowNotification{Event: closed})
-		}
-		if subscriber.sharedFlows[closed.ID] {
-			subscriber.sharedFlows[decided.ID] = true
-		}
-		if leaseEnd, hasLease := subscriber.leaseEnds[closed.ID]; hasLease {
-			subscriber.leaseEnds[decided.ID] = leaseEnd
-		}
-		subscriber.forgetFlow(closed.ID)
-	}
 }
 
 // returnSharedFlows gives the flows of a stream that has ended to another that holds them.

@@ -36,8 +36,6 @@ func convertTableError(err error) error {
 	switch {
 	case errors.Is(err, flow.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
-	case errors.Is(err, flow.ErrNotRestored):
-		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, flow.ErrTableFull):
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	case errors.Is(err, flow.ErrInvalidRequest):

@@ -42,7 +42,6 @@ type flowService struct {
 	dispatchCount uint64
 	waiters       map[flow.ID][]func(flow.Event) // called with the event that ends a pending open
 	waiterCount   int
-	deferred      deferredCalls
 	config        *config.Config // at the end of the last wake-up
 }
 
@@ -53,8 +52,6 @@ func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder boo
 	service.dataPlane.hasForwarder = hasForwarder
 	coreLoop.SubscribeFlush(service.dataPlane.updateAttachment)
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
-	coreLoop.SubscribeFlowEvents(service.deferred.handleEvent)
-	coreLoop.SubscribeFlush(service.deferred.runDueTasks)
 	coreLoop.SubscribeFlush(service.flushSubscribers)
 	return func(options ...connect.HandlerOption) (string, http.Handler) {
 		route, handler := pathmeshv1connect.NewFlowServiceHandler(service, options...)
@@ -152,14 +149,19 @@ func (s *flowService) addWaiter(id flow.ID, waiter func(flow.Event)) {
 
 func (s *flowService) SetFlowRate(ctx context.Context, request *pathmeshv1.SetFlowRateRequest) (*pathmeshv1.SetFlowRateResponse, error) {
 	id := flow.ID(request.GetId())
-	discardUnknownFields(request)
-	return callForFlow(ctx, s, id, false, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.SetFlowRateResponse, error) {
+	var info flow.Info
+	var active *config.Config
+	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		if err := setFlowRate(now, g.Flows(), 0, request); err != nil {
-			return nil, err
+			return err
 		}
-		info := g.Flows().Find(id).Info()
-		return &pathmeshv1.SetFlowRateResponse{Flow: encoder{g.Config(), s.localSite}.encodeFlow(&info)}, nil
+		info, active = g.Flows().Find(id).Info(), g.Config()
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return &pathmeshv1.SetFlowRateResponse{Flow: encoder{active, s.localSite}.encodeFlow(&info)}, nil
 }
 
 func setFlowRate(now mesh.Time, table *flow.Table, client flow.ClientID, request *pathmeshv1.SetFlowRateRequest) error {
@@ -174,9 +176,8 @@ func setFlowRate(now mesh.Time, table *flow.Table, client flow.ClientID, request
 }
 
 func (s *flowService) CloseFlow(ctx context.Context, request *pathmeshv1.CloseFlowRequest) (*pathmeshv1.CloseFlowResponse, error) {
-	id := flow.ID(request.GetId())
-	return callForFlow(ctx, s, id, true, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.CloseFlowResponse, error) {
-		return &pathmeshv1.CloseFlowResponse{}, convertTableError(g.Flows().Close(now, id))
+	return &pathmeshv1.CloseFlowResponse{}, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		return convertTableError(g.Flows().Close(now, flow.ID(request.GetId())))
 	})
 }
 

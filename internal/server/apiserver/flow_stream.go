@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +155,9 @@ func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pa
 			if command.GetReportCounters() == nil {
 				err = s.executeCommand(now, g, subscriber, command, &tuples[index])
 			}
-			subscriber.finishCommand(now, g.Flows(), command, err)
+			if err != nil {
+				subscriber.addError(command, err)
+			}
 		}
 	}
 }
@@ -177,9 +178,6 @@ func (s *flowService) callWithBackpressure(ctx context.Context, subscriber *flow
 func (s *flowService) executeCommand(
 	now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple,
 ) error {
-	if mustWait, err := s.deferCommand(now, g.Flows(), subscriber, command); mustWait {
-		return err
-	}
 	switch operation := command.GetCommand().(type) {
 	case *pathmeshv1.FlowCommand_Open:
 		info, err := s.openFlow(now, g, subscriber, operation.Open, tuple)
@@ -210,23 +208,6 @@ func (s *flowService) executeCommand(
 		return s.copies.addReport(operation.ReportCopies)
 	}
 	return newInvalidArgumentf("the command is empty, expected open, set_rate, close, report_counters or report_copies")
-}
-
-// finishCommand reports err, if any, once no restart can contradict it. A close that succeeds has no answer, so nothing waits for its write.
-func (s *flowSubscriber) finishCommand(now mesh.Time, table *flow.Table, command *pathmeshv1.FlowCommand, err error) {
-	switch {
-	case err != nil && table.IsDisclaimed(getCommandFlowID(command)):
-		table.AwaitLog(now, func() { s.addError(command, err) })
-	case err != nil:
-		s.addError(command, err)
-	case command.GetClose() != nil:
-		table.SyncLog(now)
-	}
-}
-
-// getCommandFlowID returns 0 unless command is a rate report or a close.
-func getCommandFlowID(command *pathmeshv1.FlowCommand) flow.ID {
-	return flow.ID(cmp.Or(command.GetSetRate().GetId(), command.GetClose().GetId()))
 }
 
 // addError reports the failure of command.
@@ -261,11 +242,8 @@ func (s *flowService) reportFlows(ctx context.Context, subscriber *flowSubscribe
 			if info = entry.Info(); !isSelected(g.Config(), &info) {
 				return true
 			}
-			if info.Decision.Reason == mesh.ReasonPending {
-				subscriber.hasSeenPendingFlow = true
-				if subscriber.client != 0 {
-					subscriber.pendingFlows[info.ID] = true
-				}
+			if info.Decision.Reason == mesh.ReasonPending && subscriber.client != 0 {
+				subscriber.pendingFlows[info.ID] = true
 			}
 			subscriber.addNotification(flowNotification{Event: flow.Event{Time: now, Info: info}, isExisting: true})
 			return true

@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -120,18 +119,12 @@ func (s *flowSubscriber) discardBatches() {
 
 func (s *flowService) dispatchEvent(event flow.Event) {
 	endsPendingOpen := event.Kind == flow.EventDecided || (event.Kind == flow.EventClosed && event.Decision.Reason == mesh.ReasonPending)
-	if event.PendingID != 0 {
-		s.replacePendingID(&event)
-	}
-	if pendingID := cmp.Or(event.PendingID, event.ID); endsPendingOpen {
-		for _, waiter := range s.waiters[pendingID] {
+	if endsPendingOpen {
+		for _, waiter := range s.waiters[event.ID] {
 			waiter(event)
 		}
-		s.waiterCount -= len(s.waiters[pendingID])
-		delete(s.waiters, pendingID)
-	}
-	if event.PendingID != 0 { // The other clients may be waiting for the flow to return.
-		event.Kind = flow.EventRestored
+		s.waiterCount -= len(s.waiters[event.ID])
+		delete(s.waiters, event.ID)
 	}
 	// Any stream may be about to claim a flow that none holds, and must not miss its moves until then.
 	isUnheld := s.findHolder(event.Client) == nil
@@ -140,7 +133,7 @@ func (s *flowService) dispatchEvent(event flow.Event) {
 		if endsPendingOpen { // A stream that claimed the flow with set_rate has no waiter.
 			isOwn = subscriber.holdsFlow(&event.Info) && subscriber.answeredFlow != event.ID
 		}
-		isRestored := event.Kind == flow.EventRestored && subscriber.answeredFlow != event.ID
+		isRestored := event.Kind == flow.EventRestored
 		if isOwn && event.ID != subscriber.closingFlow || subscriber.client == 0 || event.Inbound || isRestored {
 			subscriber.addNotification(flowNotification{Event: event})
 		}

@@ -184,7 +184,7 @@ func (node *Node) Start() {
 	if node.Table = pathgroup.NewTable(n.Now, options); node.OnStart != nil {
 		node.OnStart()
 	}
-	node.Table.Start(n.Now)
+	node.Table.Start(n.Now, false)
 	node.Schedule(0, node.runTick)
 }
 

@@ -1,0 +1,114 @@
+package steering
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// A move needs an answer on each path that it adds, from just before it. A plan draws its turn and its target at random, so a
+// decision that lacks only that answer stays pending until the answer arrives. No other site learns of it.
+const (
+	// pendingMoveLifetime is how long a pending move outlasts the last decision for it.
+	pendingMoveLifetime = mesh.MaxRoundTripAge
+	// tentativeMoveTimeout replaces it for a tentative move once the group's paths deliver again.
+	tentativeMoveTimeout = 250 * time.Millisecond
+	// tentativeProbeAge is the age of an answer at which the target of a tentative move is probed again, so that no round trip follows the verdict.
+	tentativeProbeAge = 150 * time.Millisecond
+)
+
+type pendingMove struct {
+	pathgroup.Decision
+	group       *flow.Group // nil once the move has ended
+	isTentative bool        // it waits for a plan that makes it final
+}
+
+// findPendingMove returns nil if group has none.
+func (s *Steering) findPendingMove(group *flow.Group) *pendingMove {
+	if len(s.pendingMoves) == 0 {
+		return nil
+	}
+	return s.pendingMoveByGroup[group]
+}
+
+// requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
+func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.Decision, plan *selector.Plan) {
+	next := pendingMove{group: group, isTentative: plan.IsTentative}
+	next.Decision = pathgroup.Decision{Decision: decision, Version: s.config.Version, Time: now, IsUrgent: plan.IsUrgent}
+	if next.isTentative && decision.Path.Site == group.Path.Site {
+		s.probeAddedPaths(now, &next)
+	} else if next.isTentative || !s.tryMove(now, &next) {
+		return
+	}
+	if current := s.findPendingMove(group); current != nil {
+		*current = next
+		return
+	}
+	s.pendingMoveByGroup[group] = new(next)
+	s.pendingMoves = append(s.pendingMoves, s.pendingMoveByGroup[group])
+	s.inUseByPath[group.Path].isStale = true
+}
+
+// tryMove passes move to the guard, and reports whether it must wait for a probe that is in flight.
+func (s *Steering) tryMove(now mesh.Time, move *pendingMove) (mustWait bool) {
+	startsCopies := move.Reason == mesh.ReasonWithinSLA && move.Second.IsActive()
+	if startsCopies && s.getLocalCopyState(move.Second.Path.Local) == mesh.CopiesFull {
+		return false
+	}
+	group := move.group
+	err := s.table.MoveGroup(now, group, move.Decision)
+	if err == nil {
+		s.cancelMove(group)
+	}
+	return errors.Is(err, pathgroup.ErrTargetUnconfirmed) || errors.Is(err, pathgroup.ErrNoRoundTrip)
+}
+
+// cancelMove ends the pending move of group, if it has one.
+func (s *Steering) cancelMove(group *flow.Group) {
+	if move := s.findPendingMove(group); move != nil {
+		move.group, s.inUseByPath[group.Path].isStale = nil, true
+		delete(s.pendingMoveByGroup, group)
+	}
+}
+
+func (s *Steering) probeAddedPaths(now mesh.Time, move *pendingMove) {
+	for _, path := range [...]mesh.Path{move.Path, move.Second.Path} {
+		if path.Site == 0 || path == move.group.Path || path == move.group.Second.Path {
+			continue
+		}
+		if monitor := s.getMonitor(path); monitor != nil && now.Sub(monitor.EchoArrivalTime()) >= tentativeProbeAge {
+			s.prober.Test(now, monitor)
+		}
+	}
+}
+
+// retryMoves makes the pending moves that the guard permits by now, and ends those that have expired.
+func (s *Steering) retryMoves(now mesh.Time) {
+	for _, move := range s.pendingMoves {
+		switch group, age := move.group, now.Sub(move.Time); {
+		case group == nil:
+		case age >= pendingMoveLifetime, move.isTentative && age >= tentativeMoveTimeout && s.hasRecovered(now, group):
+			s.cancelMove(group)
+		case move.isTentative:
+			s.probeAddedPaths(now, move)
+		case !s.tryMove(now, move):
+			s.cancelMove(group)
+		}
+	}
+	s.pendingMoves = slices.DeleteFunc(s.pendingMoves, func(move *pendingMove) bool { return move.group == nil })
+}
+
+// hasRecovered reports whether all paths of group deliver.
+func (s *Steering) hasRecovered(now mesh.Time, group *flow.Group) bool {
+	for path := range group.Paths.ListFlowPaths() {
+		if s.GetEvidence(now, path).IsMissing {
+			return false
+		}
+	}
+	return true
+}
