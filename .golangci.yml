@@ -144,6 +144,7 @@ linters:
             - pathmesh.example/pathmesh/internal/config
             - pathmesh.example/pathmesh/internal/enrollment$
             - pathmesh.example/pathmesh/internal/gateway
+            - pathmesh.example/pathmesh/internal/legacy
             - pathmesh.example/pathmesh/internal/query
             - pathmesh.example/pathmesh/internal/replication
             - pathmesh.example/pathmesh/internal/routing

@@ -20,6 +20,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/enrollment"
 	"pathmesh.example/pathmesh/internal/gateway/shard"
+	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/replication"
@@ -106,6 +107,7 @@ type Gateway struct {
 	steering  *steering.Steering
 	flows     *flow.Table
 	groups    *pathgroup.Table
+	adapter   *legacy.Adapter
 	routes    *rib.RIB
 	speaker   *announce.Speaker
 	budget    *budget.Budget
@@ -184,8 +186,9 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 }
 
 func (g *Gateway) startFlows(now mesh.Time, random rand.Source, options *Options) {
+	g.adapter = legacy.NewAdapter(legacy.Options{Site: options.Site, Seed: options.Seed, Transport: g.transport, Router: g.shards})
 	flowOptions := flow.Options{
-		Site: options.Site, GetRoutes: g.routes.Table, Random: random, Selector: (*lockingSelector)(g), Sender: g.transport,
+		Site: options.Site, GetRoutes: g.routes.Table, Random: random, Selector: (*lockingSelector)(g), Sender: g.adapter,
 		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnEvent: options.OnFlowEvent, OnPathUse: g.shards.RecordPathUse,
 		HasSession: func(site mesh.SiteID) bool { return g.transport.GetWireVersion(site) != 0 },
 	}
@@ -197,12 +200,16 @@ func (g *Gateway) startFlows(now mesh.Time, random rand.Source, options *Options
 	}
 	g.flows = flow.NewTable(now, flowOptions)
 	g.groups = g.flows.PathGroups()
+	g.adapter.SetTable(g.groups)
 	g.steering.SetFlowTable(g.flows)
 	g.flows.Start(now, g.plane.State() == replication.StateCatchingUp)
 }
 
 // Flows returns the flow table.
 func (g *Gateway) Flows() *flow.Table { return g.flows }
+
+// LegacyAdapter returns the component that stands in for the sites of release 0.3.
+func (g *Gateway) LegacyAdapter() *legacy.Adapter { return g.adapter }
 
 // ConfigPlane returns the component that edits and replicates the configuration.
 func (g *Gateway) ConfigPlane() *replication.Plane { return g.plane }
@@ -239,6 +246,7 @@ func (g *Gateway) Advance(now mesh.Time) {
 		g.shards.Unlock()
 	}
 	g.shards.SendTests(now)
+	g.adapter.Advance(now)
 	g.flows.Advance(now)
 	g.enrollments.Advance(now)
 	g.advancePlane(now)
@@ -254,7 +262,7 @@ func (g *Gateway) advancePlane(now mesh.Time) {
 // NextDeadline returns the latest time at which Advance must be called.
 func (g *Gateway) NextDeadline() mesh.Time {
 	return min(g.shards.NextDeadline(), g.steering.NextDeadline(), g.flows.NextDeadline(), g.plane.NextDeadline(), g.queries.NextDeadline(),
-		g.speaker.NextDeadline())
+		g.adapter.NextDeadline(), g.speaker.NextDeadline())
 }
 
 // SetUplinkPresent applies the kernel's link state of a local uplink.
