@@ -143,7 +143,7 @@ func (s *peerSet) findBusiestUplink() mesh.UplinkIndex {
 	flowCounts := make([]int, mesh.MaxUplinks)
 	s.updateBranches(func(p *branch) {
 		for group := range p.core.Flows().Groups() {
-			flowCounts[group.Path.Remote] += group.Len()
+			flowCounts[group.Path.Remote] += group.FlowCount()
 		}
 	})
 	return mesh.UplinkIndex(slices.Index(flowCounts, slices.Max(flowCounts)))
@@ -302,7 +302,7 @@ func (p *branch) isServed(now mesh.Time) bool {
 	liveFlowCount := 0
 	for group := range p.core.Flows().Groups() {
 		if !p.core.GetPathQuality(now, group.Path).IsDown {
-			liveFlowCount += group.Len()
+			liveFlowCount += group.FlowCount()
 		}
 	}
 	return p.hasSession() && liveFlowCount == len(p.destinations)

@@ -9,7 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
@@ -78,21 +77,14 @@ func TestFlowLeavesAnUplinkWhoseIndexIsReused(t *testing.T) {
 
 func TestFlowThatIsBeingRestoredFailsOverToAnotherSite(t *testing.T) {
 	t.Parallel()
-	var storage flow.Storage
-	f, tuple := newFixture(t, func(options *gateway.Options) {
-		if options.Site == 6 {
-			storage = options.Storage
-		}
-	}), newSourceTuple("172.16.0.2:80")
+	f, tuple := newFixture(t), newSourceTuple("172.16.0.2:80")
 	id := f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
 	f.RunFor(time.Second)
 	f.applyEdit("update service service-1 sites=[site-1,site-2,site-7]")
 	site := f.decisions[id].Path.Site
 	failUplinks(f.target, mpls, isp, lte)
-	if err := errors.Join(storage.WriteMarker("moves", nil), storage.WriteBoundFile("moves.journal", nil)); err != nil {
-		t.Fatal(err)
-	}
-	f.source.Restart(t)
+	f.source.Reboot(t)
+	id = f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
 	f.RunFor(1500 * time.Millisecond)
 	failUplinks(f.Nodes[site-1], mpls, isp, lte)
 	f.RunFor(8 * time.Second)

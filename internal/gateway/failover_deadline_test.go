@@ -123,7 +123,7 @@ func TestUrgentFailoverDoesNotWaitForASlowAcknowledgement(t *testing.T) {
 		failUplinks(f.source, mpls, isp)
 		f.RunFor(mesh.MaxFailoverTime)
 		failUplinks(f.source, mpls)
-		f.waitUntil(mesh.MaxFailoverTime, "an offer", func() bool { return getChosenPath(owned).Local == isp })
+		f.waitUntil(mesh.MaxFailoverTime, "an offer", func() bool { return f.getChosenPath(owned).Local == isp })
 		f.RunFor(5 * gatewaytest.StepDuration) // The journal is written.
 		if uplink := f.decisions[id].Path.Local; uplink != isp {
 			t.Errorf("delay of %v: the flow is on uplink %d 50 ms after its offer, expected %d", delay, uplink, isp)

@@ -119,8 +119,8 @@ func (f *fixture) waitUntil(timeout time.Duration, description string, condition
 func (f *fixture) waitForUplink(id flow.ID, uplink mesh.UplinkIndex, reason mesh.Reason, timeout time.Duration) {
 	f.tb.Helper()
 	owned := f.source.Flows().Find(id)
-	f.waitUntil(timeout, "a move", func() bool { return getChosenPath(owned).Local == uplink })
-	roundTripMs := f.source.Prober().MonitorPath(getChosenPath(owned)).Estimate(f.Now).Mean.LatencyMs
+	f.waitUntil(timeout, "a move", func() bool { return f.getChosenPath(owned).Local == uplink })
+	roundTripMs := f.source.Prober().MonitorPath(f.getChosenPath(owned)).Estimate(f.Now).Mean.LatencyMs
 	ackTimeout := time.Duration(roundTripMs * float64(time.Millisecond))
 	f.waitUntil(ackTimeout, "the acknowledgement of the move", func() bool { return f.decisions[id].Path.Local == uplink })
 	f.expectDecision(id, uplink, reason)
@@ -158,9 +158,9 @@ func addLoss(share float64) gatewaytest.Impairment {
 }
 
 // getChosenPath returns the path of the latest decision for owned, which may not have taken effect.
-func getChosenPath(owned *flow.Flow) mesh.Path {
-	if offer := owned.Group().Offer; offer != nil && !offer.IsTentative {
-		return offer.Path
+func (f *fixture) getChosenPath(owned *flow.Flow) mesh.Path {
+	if decision, isTentative := f.source.Steering().GetPendingMove(owned.Group()); decision.Path.Site != 0 && !isTentative {
+		return decision.Path
 	}
 	return owned.Group().Path
 }

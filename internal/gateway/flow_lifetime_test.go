@@ -14,7 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-var idleLease = flow.Lease{Duration: time.Minute, IsIdleTimeout: true}
+var idleLease = flow.Lease{Duration: time.Minute}
 
 func newSourceTuple(destination string) policy.FiveTuple {
 	return policy.FiveTuple{
@@ -44,27 +44,6 @@ func TestRestoredFlowReplacesTheOneThatItsPacketsOpened(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	if info := f.source.Flows().FindByTuple(tuple).Info(); info.ID != id || info.Policy != f.source.Config().Policies.ByName("wired").ID {
 		t.Errorf("flow %+v, expected the ID %d and the policy wired", info, id)
-	}
-}
-
-func TestOnlyALongLivedFlowOutlastsSilenceAfterARestart(t *testing.T) {
-	for _, isLongLived := range []bool{true, false} {
-		f, lease := newFixture(t), idleLease
-		lease.IsLongLived = !isLongLived
-		id := f.openLeasedTuple(f.source, newSourceTuple("172.16.0.2:80"), "default", lease)
-		f.RunFor(5 * time.Second)
-		lease.IsLongLived = isLongLived
-		if err := f.source.Flows().Renew(f.Now, id, lease); err != nil {
-			t.Fatal(err)
-		}
-		f.RunFor(2 * time.Second)
-		for range 2 {
-			f.source.Restart(t)
-			f.RunFor(flow.OrphanTimeout + 10*time.Second)
-		}
-		if exists := f.source.Flows().Find(id) != nil; exists != isLongLived {
-			t.Errorf("the flow with IsLongLived %v exists: %v", isLongLived, exists)
-		}
 	}
 }
 

@@ -63,7 +63,7 @@ func TestFlowWithoutAnyPermittedPathIsSuspended(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(uplink), func(t *testing.T) {
 			t.Parallel()
-			f := newLoggingFixture(t)
+			f := newFixture(t)
 			id := f.openSettledFlow(toTarget, "voice")
 			failUplinks(f.target, isp, lte)
 			f.RunFor(5 * time.Second)

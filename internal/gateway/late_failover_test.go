@@ -53,9 +53,9 @@ func TestPausedSiteDoesNotReplayExpiredOffer(t *testing.T) {
 	f.source.Impairments[mpls] = addDelay(40 * time.Millisecond) // Two steps break the SLA without a timeout.
 	f.RunFor(time.Second)
 	f.source.Impairments[mpls] = addDelay(90 * time.Millisecond)
-	f.waitUntil(5*time.Second, "an offer", func() bool { return getChosenPath(owned).Local == isp })
+	f.waitUntil(5*time.Second, "an offer", func() bool { return f.getChosenPath(owned).Local == isp })
 	f.target.IsPaused = true
-	f.waitUntil(5*time.Second, "its expiry", func() bool { return getChosenPath(owned).Local == mpls })
+	f.waitUntil(5*time.Second, "its expiry", func() bool { return f.getChosenPath(owned).Local == mpls })
 	f.source.Impairments[mpls] = nil
 	f.RunFor(2 * time.Second)
 	f.target.OnFlowEvent = func(event flow.Event) { t.Errorf("the target took path %+v, expected no event", event.Decision.Path) }
@@ -112,8 +112,8 @@ func TestUnacknowledgedSiteChangeIsRevertedWhenTheSiteReturns(t *testing.T) {
 	f, id := newServiceFixture(t)
 	owned := f.source.Flows().Find(id)
 	failUplinks(f.Nodes[0], mpls, isp, lte)
-	f.waitUntil(5*time.Second, "a move to site 2", func() bool { return getChosenPath(owned).Site == 2 })
+	f.waitUntil(5*time.Second, "a move to site 2", func() bool { return f.getChosenPath(owned).Site == 2 })
 	f.Nodes[1].IsPaused = true
 	failUplinks(f.Nodes[0], mpls)
-	f.waitUntil(1500*time.Millisecond, "the reversal", func() bool { return getChosenPath(owned).Site == 1 })
+	f.waitUntil(1500*time.Millisecond, "the reversal", func() bool { return f.getChosenPath(owned).Site == 1 })
 }

@@ -17,7 +17,7 @@ func newMovingFixture(t *testing.T) (*fixture, flow.ID) {
 	f := newFixture(t)
 	id := f.openSettledFlow(toTarget, "direct")
 	f.source.SetUplinkDrained(f.Now, mpls, true)
-	f.waitUntil(5*time.Second, "a decision", func() bool { return getChosenPath(f.source.Flows().Find(id)).Local == isp })
+	f.waitUntil(5*time.Second, "a decision", func() bool { return f.getChosenPath(f.source.Flows().Find(id)).Local == isp })
 	return f, id
 }
 
@@ -50,7 +50,7 @@ func TestVerdictFromBeforePauseDoesNotOverrideDwellTime(t *testing.T) {
 	f.RunFor(time.Second)
 	f.source.SetUplinkDrained(f.Now, mpls, false)
 	failUplinks(f.source, isp)
-	f.waitUntil(3*time.Second, "a decision", func() bool { return getChosenPath(f.source.Flows().Find(id)).Local == mpls })
+	f.waitUntil(3*time.Second, "a decision", func() bool { return f.getChosenPath(f.source.Flows().Find(id)).Local == mpls })
 	moveCount := len(f.moves)
 	f.source.IsPaused = true
 	failUplinks(f.source)
@@ -68,7 +68,7 @@ func TestTargetThatDiesDuringFailoverNeedsNoVerdict(t *testing.T) {
 	dropOutbound := func(isOutbound bool) (time.Duration, bool) { return delay, isOutbound }
 	f.source.Impairments[mpls] = dropOutbound
 	deadline := f.Now.Add(3 * time.Second)
-	f.waitUntil(3*time.Second, "a decision", func() bool { return getChosenPath(f.source.Flows().Find(id)).Local == isp })
+	f.waitUntil(3*time.Second, "a decision", func() bool { return f.getChosenPath(f.source.Flows().Find(id)).Local == isp })
 	f.source.Impairments[isp] = func(bool) (time.Duration, bool) { return 0, true }
 	f.waitUntil(deadline.Sub(f.Now), "the move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
 }

@@ -3,27 +3,29 @@ package gateway_test
 import (
 	"testing"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 func TestFlowFollowsItsServiceOnceThatIsCreatedAgain(t *testing.T) {
-	for name, restartOwner := range map[string]func(f *fixture){
-		"running": func(*fixture) {},
-		"rebooted": func(f *fixture) {
-			f.removeFlowState(false)
-			f.source.Restart(f.tb)
-		},
+	for name, restart := range map[string]func(*gatewaytest.Node, testing.TB){
+		"running": func(*gatewaytest.Node, testing.TB) {}, "restarted": (*gatewaytest.Node).Restart, "rebooted": (*gatewaytest.Node).Reboot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newLoggingFixture(t)
-			id := f.openSettledFlow(toService, "default")
+			f, tuple := newFixture(t), newSourceTuple("172.16.0.2:80")
+			id := f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
+			f.RunFor(mesh.MaxMeasurementAge)
 			site := f.decisions[id].Path.Site
 			f.applyEdit("delete service service-1")
 			f.RunFor(time.Second)
-			restartOwner(f)
+			restart(f.source, t)
 			f.RunFor(2 * time.Second)
 			f.applyEdit("create service service-1 sites=[site-1,site-2] prefixes=172.16.0.0/24")
-			restartOwner(f)
+			restart(f.source, t)
+			id = f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
 			f.RunFor(5 * time.Second)
 			f.expectFlowSite(id, site)
 			failUplinks(f.Nodes[site-1], mpls, isp, lte)

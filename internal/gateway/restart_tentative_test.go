@@ -14,9 +14,9 @@ func TestRestartAfterABriefLossKeepsThePathOfACriticalFlow(t *testing.T) {
 	id := f.openSettledFlow(toTarget, "call")
 	expected := f.decisions[id].Path
 	failUplinks(f.source, expected.Local)
-	f.waitUntil(2*time.Second, "a tentative offer", func() bool {
-		offer := f.source.Flows().Find(id).Group().Offer
-		return offer != nil && offer.IsTentative
+	f.waitUntil(2*time.Second, "a tentative move", func() bool {
+		_, isTentative := f.source.Steering().GetPendingMove(f.source.Flows().Find(id).Group())
+		return isTentative
 	})
 	failUplinks(f.source)
 	f.RunFor(time.Second)

@@ -111,6 +111,8 @@ type TupleAnswer struct {
 	IsKnown    bool
 	// HasLostState means that the site may have forgotten the connection. It matters only without IsKnown.
 	HasLostState bool
+	// HasNoOrphans means that the site holds no flow of an earlier process of the local site, so that no member needs a further query.
+	HasNoOrphans bool
 	IsOwned      bool // the local site owns the record's Label
 	Initiator    mesh.Initiator
 	Cookie       uint64 // 0 if the site has none
@@ -134,6 +136,7 @@ const (
 	answerIsKnown      = 0x04
 	answerHasLostState = 0x08
 	answerIsOwned      = 0x10
+	answerHasNoOrphans = 0x20
 
 	// maxRecordRate keeps the sum of the rates of millions of records from overflowing.
 	maxRecordRate = uint64(units.Tbit)
@@ -204,7 +207,7 @@ func (c *groupCodecState) appendRecord(data []byte, record *GroupRecord) []byte 
 		data = appendConnectionKey(data, &record.Key)
 	case RecordAnswer:
 		answer := &record.Answer
-		flags := byte(answer.Initiator) | encodeFlag(answer.IsKnown, answerIsKnown) |
+		flags := byte(answer.Initiator) | encodeFlag(answer.IsKnown, answerIsKnown) | encodeFlag(answer.HasNoOrphans, answerHasNoOrphans) |
 			encodeFlag(answer.HasLostState, answerHasLostState) | encodeFlag(answer.IsOwned, answerIsOwned)
 		data = binary.BigEndian.AppendUint64(append(binary.AppendUvarint(data, uint64(answer.QueryIndex)), flags), answer.Cookie)
 	}
@@ -343,7 +346,7 @@ func readTupleAnswer(reader *Reader) TupleAnswer {
 		return TupleAnswer{}
 	}
 	return TupleAnswer{
-		QueryIndex: index, IsKnown: flags&answerIsKnown != 0, HasLostState: flags&answerHasLostState != 0,
+		QueryIndex: index, IsKnown: flags&answerIsKnown != 0, HasLostState: flags&answerHasLostState != 0, HasNoOrphans: flags&answerHasNoOrphans != 0,
 		IsOwned: flags&answerIsOwned == 0, Initiator: initiator.Reverse(), Cookie: reader.ReadUint64(),
 	}
 }

@@ -40,8 +40,7 @@ type node struct {
 	disk        *store.Memory
 	savedDisk   *store.Memory    // for scenario.DiskOld
 	groupMemory *mesh.HeapMemory // nil before the first start and after a reboot
-	hasStarted  bool
-	process     *process // nil while the gateway is stopped
+	process     *process         // nil while the gateway is stopped
 
 	interfaces      []underlay.Interface
 	inbox           inbox

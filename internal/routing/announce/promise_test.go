@@ -278,7 +278,7 @@ func TestFlowFollowsSitesOfItsPrefix(t *testing.T) {
 		table, address := source.RouteTable(), newPrefix(0).Addr()
 		destination, _ := table.LookupDestination(address)
 		info, err := source.Flows().Open(f.Now, flow.Request{
-			Destination: destination, Policy: table.Policies.Default(), Lease: flow.Lease{Duration: time.Hour, IsIdleTimeout: true},
+			Destination: destination, Policy: table.Policies.Default(), Lease: flow.Lease{Duration: time.Hour}, FollowsRoute: true,
 			Tuple: policy.FiveTuple{
 				Protocol: policy.ProtocolTCP, Source: netip.AddrPortFrom(source.Site.Prefixes[0].Addr(), port), Destination: netip.AddrPortFrom(address, 443),
 			},

@@ -132,9 +132,13 @@ func (t *Table) handleJoin(now mesh.Time, group *Group, member *pathgroup.Member
 	}
 	if !group.IsOwned {
 		t.emitEvent(now, flow, Event{Kind: EventBound}, 0)
-		if !flow.tuple.IsZero() && t.findOpenFlow(flow.tuple) != flow {
-			t.addArrival(now, arrival{kind: arrivalConflict, flow: flow})
-		}
+		t.checkOwnership(now, flow)
+	}
+}
+
+func (t *Table) checkOwnership(now mesh.Time, inbound *Flow) {
+	if !inbound.tuple.IsZero() && t.findOpenFlow(inbound.tuple) != inbound {
+		t.addArrival(now, arrival{kind: arrivalConflict, flow: inbound})
 	}
 }
 
@@ -221,6 +225,9 @@ func (t *Table) reportChange(flow *Flow) {
 	group := flow.group
 	previous, next, previousVersion := flow.route, group.Route, flow.version
 	flow.route, flow.version = next, max(flow.version, next.Version)
+	if !next.IsOwned && previous.Epoch == 0 && next.Epoch != 0 { // See mustYield.
+		t.checkOwnership(group.changeTime, flow)
+	}
 	event := Event{PreviousPath: previous.Paths.Primary, PreviousSecond: previous.Paths.Second}
 	switch {
 	case !next.IsOwned && (next.Paths.Primary != previous.Paths.Primary || flow.version != previousVersion):

@@ -28,7 +28,8 @@ type Flow struct {
 	activity           Activity
 	isRemoteInitiator  bool
 	isUnreported       bool // it has been restored, and its EventRestored is still to come
-	supportsSecondPath bool // see Request
+	followsRoute       bool // see Request
+	supportsSecondPath bool // likewise
 	mayHaveSecondPath  bool // see updateEligibility
 	isTooFastToCopy    bool // likewise
 }

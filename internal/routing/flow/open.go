@@ -35,6 +35,8 @@ type Request struct {
 	Urgency mesh.Urgency
 	// SupportsSecondPath means that the flow's data plane can send and receive copies.
 	SupportsSecondPath bool
+	// FollowsRoute means that Destination is that of the address of Tuple. The flow can then fail over to a site that later shares its prefix.
+	FollowsRoute bool
 	// Classify is optional. It replaces Destination and Policy if another version applies while the flow is pending.
 	Classify Classifier
 }
@@ -59,6 +61,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 		return Info{}, fmt.Errorf("%w: the limit is %d owned flows", ErrTableFull, t.options.MaxFlows)
 	}
 	flow := &Flow{id: t.allocateID(), tuple: tuple, rate: request.Rate, decisionTime: now, supportsSecondPath: request.SupportsSecondPath}
+	flow.followsRoute = request.FollowsRoute
 	flow.updateEligibility()
 	t.setLease(now, flow, request.Lease)
 	t.slots.addFlow(flow)
@@ -214,14 +217,22 @@ func (t *Table) closeFlow(now mesh.Time, flow *Flow, event Event) {
 	t.options.OnEvent(event)
 }
 
-// resolveOwnership ends the owned flow with the tuple of inbound if it must yield. A flow without a path always does.
-// Otherwise both ends have opened the tuple at the same time, and the lower site ID owns the flow.
+// resolveOwnership ends the owned flow with the tuple of inbound if it must yield.
 func (t *Table) resolveOwnership(now mesh.Time, inbound *Flow) {
-	owned := t.findOpenFlow(inbound.tuple)
-	if inbound.member == nil || owned == nil || owned.isInbound() {
-		return
-	}
-	if site := inbound.route.Site(); owned.pending != nil || owned.group.Site() == site && site < t.options.Site {
+	if owned := t.findOpenFlow(inbound.tuple); inbound.member != nil && owned != nil && !owned.isInbound() && t.mustYield(owned, inbound) {
 		t.closeFlow(now, owned, Event{Cause: CauseSuperseded, Successor: inbound.id})
+	}
+}
+
+// mustYield reports whether inbound supersedes owned, which has the same tuple. A flow without a path always yields. One that has
+// moved, as from another site, is the older and stays. Otherwise the opens were simultaneous, and the lower site ID owns the flow.
+func (t *Table) mustYield(owned, inbound *Flow) bool {
+	switch site := inbound.group.Site(); {
+	case owned.pending != nil || owned.group.Site() != site:
+		return owned.pending != nil
+	case (owned.group.Epoch == 0) != (inbound.group.Epoch == 0):
+		return owned.group.Epoch == 0
+	default:
+		return site < t.options.Site
 	}
 }

@@ -81,16 +81,18 @@ func (t *Table) findGroupService(group *Group, previous *rib.Table) mesh.Service
 // findFlowService returns the service of an owned flow, which differs from that of its group only if its address says so.
 func (t *Table) findFlowService(flow *Flow) mesh.ServiceID {
 	id, site := flow.group.Service, flow.group.Site()
-	isUnknown := id&serviceAliasFlag == 0 && flow.group.Destination.Service == 0
-	if id == 0 || !isImplicitService(id) && !isUnknown || flow.tuple.IsZero() || t.isCatchingUp {
+	isUnknown := id != 0 && id&serviceAliasFlag == 0 && flow.group.Destination.Service == 0
+	mayBecomeShared := id == 0 && flow.followsRoute && t.config.HasImplicitServices()
+	if !isImplicitService(id) && !isUnknown && !mayBecomeShared || flow.tuple.IsZero() || t.isCatchingUp {
 		return id
 	}
 	destination, _ := t.options.GetRoutes(flow.group.Segment).LookupDestination(flow.tuple.FiveTuple().Destination.Addr())
 	switch {
-	case isImplicitService(id) && (isImplicitService(destination.Service) || destination.Site == site):
+	case isImplicitService(id) && (isImplicitService(destination.Service) || destination.Site == site),
+		mayBecomeShared && isImplicitService(destination.Service) && t.isServiceSite(destination.Service, site):
 		// Sites have joined or left the prefix. The flow keeps its site, and can fail over to exactly the others.
 		return destination.Service
-	case !isImplicitService(id) && destination.Service > id && t.isServiceSite(destination.Service, site):
+	case isUnknown && !isImplicitService(id) && destination.Service > id && t.isServiceSite(destination.Service, site):
 		// This process never saw the name of the deleted service, but a later one has both the flow's address and its site.
 		return destination.Service
 	}

@@ -4,6 +4,7 @@ import "pathmesh.example/pathmesh/internal/mesh"
 
 // After a reboot, a remote site holds the forgotten members for OrphanTimeout. Until then, a tuple that looks new may have a path
 // and a dwell time there. A flag in the store extends that doubt to a process that starts before it has ended.
+// A site that holds no such members says so in its first answer, which ends the doubt about it.
 
 func (t *Table) startDoubt() {
 	if flag := t.directory.store.doubtFlag; t.options.HasLostState || *flag != 0 {
@@ -31,5 +32,8 @@ func (t *Table) MayHaveForgottenFlows(now mesh.Time) bool {
 // MayBeForgotten reports whether site may hold flows that the local site has forgotten. A new flow then needs QueryTuple first.
 func (t *Table) MayBeForgotten(now mesh.Time, site mesh.SiteID) bool {
 	state := t.sites[site]
-	return t.HasLostState() || state != nil && now < state.doubtEnd
+	if state == nil {
+		return t.HasLostState()
+	}
+	return !state.hasNoOrphans && (t.HasLostState() || now < state.doubtEnd)
 }

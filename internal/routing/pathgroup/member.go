@@ -174,7 +174,10 @@ func (t *Table) dropMember(now mesh.Time, member *Member, cause Cause) {
 		t.directory.freeSlot(member.handle)
 	} else {
 		t.inboundMembers.removeMember(member)
-		t.getSiteState(group.Site()).inboundCount--
+		state := t.getSiteState(group.Site())
+		if state.inboundCount--; member.recordSequence == 0 {
+			state.orphanCount--
+		}
 	}
 	t.unlinkMember(member)
 	t.emitEvent(now, Event{Kind: EventLeft, Group: group, Member: member, Cause: cause})

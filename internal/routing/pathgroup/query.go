@@ -123,7 +123,7 @@ func (t *Table) appendAnswer(now mesh.Time, site mesh.SiteID, queryIndex uint16,
 		t.ackWriter.AppendRecord(&groupRecord)
 		record.Label, record.Answer.IsOwned = group.Label, group.IsOwned
 	}
-	record.Answer.QueryIndex = queryIndex
+	record.Answer.QueryIndex, record.Answer.HasNoOrphans = queryIndex, t.getSiteState(site).orphanCount == 0
 	t.ackWriter.AppendRecord(&record)
 }
 
@@ -143,6 +143,7 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 			group = t.learnGroup(now, site, &records[index-1])
 		}
 		asked.unansweredSites = slices.DeleteFunc(asked.unansweredSites, func(other mesh.SiteID) bool { return other == site })
+		t.getSiteState(site).hasNoOrphans = record.Answer.HasNoOrphans
 		asked.answer.mergeAnswer(site, &record.Answer, group)
 		if len(asked.unansweredSites) == 0 {
 			t.endQuery(now, asked.query)

@@ -15,6 +15,8 @@ type siteState struct {
 	// creates neither, because it could revive what was removed. Its record is deferred, so no tombstones are needed.
 	removalSequence  uint64
 	orphanExpiryTime mesh.Time // of the members that it has not sent again since its restart
+	orphanCount      int       // of those members
+	hasNoOrphans     bool      // it has answered that it holds no flow that the local site has forgotten
 	doubtEnd         mesh.Time // OrphanTimeout after it last returned a group that the local site had forgotten
 }
 
@@ -44,6 +46,7 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	t.updateMirrors(now)
 	state := t.getSiteState(site)
 	state.processNonce, state.removalSequence, state.orphanExpiryTime = 0, 0, now.Add(OrphanTimeout)
+	state.orphanCount = state.inboundCount
 	for _, group := range state.groups {
 		if !group.IsOwned {
 			group.recordSequence = 0
@@ -219,6 +222,9 @@ func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, reco
 		return true
 	case member == nil:
 		return t.addInboundMember(now, mirror, sequence, record)
+	}
+	if member.recordSequence == 0 {
+		state.orphanCount--
 	}
 	member.recordSequence = sequence
 	t.changeMemberRate(member, record.Member.Rate)

@@ -41,8 +41,8 @@ func FuzzOpenStore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var memory mesh.HeapMemory
 		copy(memory.AddBlock()[:], data)
-		if s, contents := openStore(&memory); len(contents)+len(s.freeSlots) != slotsPerBlock-1 {
-			t.Errorf("%d used and %d free slots, expected %d in all", len(contents), len(s.freeSlots), slotsPerBlock-1)
+		if s, contents := openStore(&memory); len(contents)+len(s.freeSlots) != slotsPerBlock-doubtSlot-1 {
+			t.Errorf("%d used and %d free slots, expected %d in all", len(contents), len(s.freeSlots), slotsPerBlock-doubtSlot-1)
 		}
 	})
 }

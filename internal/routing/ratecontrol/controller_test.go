@@ -282,8 +282,8 @@ func TestLimitsRecoverWhenReportsStop(t *testing.T) {
 func TestPathThatStartsInFullBufferIsLimited(t *testing.T) {
 	n := newNetwork(t, 1, priorityRates{}, time.Second)
 	n.capacity, n.backlog, n.senders[0].demand = 10*units.Mbit, time.Second, priorityRates{backup: 10 * units.Mbit}
-	n.senders[0].HandleFlowEvent(newFlowEvent(n.readClock(n.senders[0].clockOffset), outboundPath))
-	n.receiver.HandleFlowEvent(newFlowEvent(n.readClock(0), outboundPath.Reverse(2)))
+	n.senders[0].RecordPathUse(n.readClock(n.senders[0].clockOffset), outboundPath)
+	n.receiver.RecordPathUse(n.readClock(0), outboundPath.Reverse(2))
 	n.runFor(8 * time.Second)
 	if result := n.runFor(10 * time.Second); result.badTime > time.Second {
 		t.Errorf("outcome %+v, expected the probes' baseline to reveal the standing queue", result)
@@ -331,7 +331,7 @@ func newHub(tb testing.TB, peerCount int) (hub *sender, paths []mesh.Path) {
 	hub.SetDataPlane(hub)
 	for index := range peerCount {
 		paths = append(paths, mesh.Path{Site: mesh.SiteID(index + 2)})
-		hub.HandleFlowEvent(newFlowEvent(1, paths[index]))
+		hub.RecordPathUse(1, paths[index])
 	}
 	return hub, paths
 }

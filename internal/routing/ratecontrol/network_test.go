@@ -101,16 +101,12 @@ func newNetwork(tb testing.TB, senderCount int, demand priorityRates, buffer tim
 		}
 		s.Controller = New(Options{Site: s.site, Config: active, Flows: s, Sender: s})
 		s.SetDataPlane(meteredSender{s})
-		s.HandleFlowEvent(newFlowEvent(n.readClock(s.clockOffset), outboundPath))
-		n.receiver.HandleFlowEvent(newFlowEvent(n.readClock(0), outboundPath.Reverse(s.site)))
+		s.RecordPathUse(n.readClock(s.clockOffset), outboundPath)
+		n.receiver.RecordPathUse(n.readClock(0), outboundPath.Reverse(s.site))
 		n.senders = append(n.senders, s)
 	}
 	n.runFor(5 * time.Second)
 	return n
-}
-
-func newFlowEvent(now mesh.Time, path mesh.Path) *flow.Event {
-	return &flow.Event{Time: now, Info: flow.Info{Decision: flow.Decision{Decision: mesh.Decision{Path: path}}}}
 }
 
 func (n *network) readClock(offset time.Duration) mesh.Time {

@@ -22,9 +22,7 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
 		HasDwellingFlow: group.IsDwelling(now),
 	}
-	if move := s.findPendingMove(group); move != nil {
-		described.Offer, described.IsOfferTentative = move.Decision.Decision, move.isTentative
-	}
+	described.Offer, described.IsOfferTentative = s.GetPendingMove(group)
 	return described
 }
 

@@ -36,6 +36,14 @@ func (s *Steering) findPendingMove(group *flow.Group) *pendingMove {
 	return s.pendingMoveByGroup[group]
 }
 
+// GetPendingMove returns the decision that waits to take effect for group, or the zero value.
+func (s *Steering) GetPendingMove(group *flow.Group) (decision mesh.Decision, isTentative bool) {
+	if move := s.findPendingMove(group); move != nil {
+		return move.Decision.Decision, move.isTentative
+	}
+	return mesh.Decision{}, false
+}
+
 // requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
 func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.Decision, plan *selector.Plan) {
 	next := pendingMove{group: group, isTentative: plan.IsTentative}

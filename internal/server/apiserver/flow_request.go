@@ -68,6 +68,7 @@ func resolveOpenRequest(
 	if request.Policy, err = resolvePolicy(active.Config, origin, message, request.Tuple); err != nil {
 		return request, err
 	}
+	request.FollowsRoute = message.GetSite() == "" && message.GetService() == ""
 	request.Destination, err = resolveDestination(active, message, request.Tuple.Destination.Addr())
 	return request, err
 }
