@@ -12,7 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// Python's cryptography package computed the expected packets by the steps in docs/design/wire-protocol.md and siv_cipher.go.
+// Python's cryptography package computed the expected packets by the steps in docs/design/wire-protocol.md.
 func TestPacketCipherMatchesTestVectors(t *testing.T) {
 	nonce, plaintext, header := wire.Nonce{4}, []byte("twenty bytes of text"), []byte("header")
 	for _, testCase := range []struct {
@@ -48,6 +48,27 @@ func TestPacketCipherMatchesTestVectors(t *testing.T) {
 			modified[offset] ^= 1
 			checkRejected("modified", receive, nonce, modified, header)
 			checkRejected("truncated", receive, nonce, packet[:offset], header)
+		}
+	}
+}
+
+// The vectors have the same source. A relay's leg takes this form of the MAC.
+func TestPacketWithoutPlaintextMatchesTestVectors(t *testing.T) {
+	for expected, newAEAD := range map[string]func([32]byte) cipher.AEAD{
+		"72e892f4758e1a0d43482cdeadf56f88": newAESGCM, "566ac806bdf736320100988eb716ba7c": newChaChaPoly,
+	} {
+		send, _ := newPacketCiphers(newAEAD, wire.GroupVersion, [32]byte{1}, [32]byte{2})
+		if actual := hex.EncodeToString(send.Seal(new(CipherScratch), nil, wire.Nonce{4}, nil, []byte("header"))); actual != expected {
+			t.Errorf("packet %s, expected %s", actual, expected)
+		}
+	}
+}
+
+func TestNoPacketTypeSetsTheEmptyPlaintextFlag(t *testing.T) {
+	for firstByte := range 256 {
+		header, _ := wire.ParsePacketHeader([]byte{byte(firstByte), 0, 0, 0})
+		if nonce := wire.NewNonce(header.Type, header.Tunnel(), 0); nonce[0]&emptyPlaintextFlag != 0 {
+			t.Errorf("the first byte %#x gives the nonce %x, expected one without the flag %#x", firstByte, nonce, emptyPlaintextFlag)
 		}
 	}
 }
