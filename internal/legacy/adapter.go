@@ -124,6 +124,10 @@ func (a *Adapter) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, mess
 	if a.groupRecords = records; err != nil || header.Type != wire.MessageGroupUpdate {
 		return false
 	}
+	if len(records) == 0 { // A poll tests one path, and is not repeated.
+		p.startUpdate(urgency, 1)
+		return a.options.Transport.Send(now, path, urgency, a.flowWriter.Bytes())
+	}
 	p.path, p.urgency = path, max(p.urgency, urgency)
 	p.translateUpdate(now, header.Sequence, records)
 	p.transmitChanges(now)
