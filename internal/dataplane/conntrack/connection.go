@@ -95,7 +95,7 @@ const (
 	flagPeerHasCookie
 	// flagInDoubt means that the tuple first appeared while the gateway may have forgotten it.
 	flagInDoubt
-	// flagCarriedByUnhealthySite means that the last packet of the remote host came through a site that was not SiteHealthy.
+	// flagCarriedByUnhealthySite means that a packet came through the remote site while that was not known to be SiteHealthy, nor has been since.
 	flagCarriedByUnhealthySite
 	// flagRedirected means that the connection has left the mirror of such a site, and follows the next site that sends its packets.
 	flagRedirected

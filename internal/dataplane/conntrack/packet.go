@@ -340,7 +340,9 @@ func (t *Table) followHeader(packet *Packet, c *connection, path mesh.Path, head
 		return
 	}
 	now, health := packet.Time, t.serviceSites.findHealth(packet, c, path.Site)
-	c.setFlag(flagCarriedByUnhealthySite, health != SiteHealthy)
+	if health != SiteHealthy {
+		c.setFlag(flagCarriedByUnhealthySite, true)
+	}
 	current := t.options.Groups.FindRoute(c.group)
 	mirror := t.options.Groups.ObservePacket(path, header, current)
 	switch {
@@ -355,6 +357,7 @@ func (t *Table) followHeader(packet *Packet, c *connection, path mesh.Path, head
 			c.previousEndSecond = 0
 		}
 		c.setFlag(flagRedirected, false)
+		c.setFlag(flagCarriedByUnhealthySite, health != SiteHealthy || t.serviceSites.mayBeUnhealthy(packet, c, path.Site))
 		if c.group = mirror.Handle; c.remoteSite != path.Site {
 			c.remoteSite, c.version = path.Site, 0 // A denial may apply to some sites of a service only.
 		}

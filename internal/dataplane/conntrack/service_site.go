@@ -4,7 +4,9 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 )
@@ -41,6 +43,7 @@ type serviceSiteState struct {
 	startTime  mesh.Time
 	lastSecond atomic.Uint32 // of a packet
 	health     atomic.Uint32
+	isReviewed atomic.Bool
 }
 
 // serviceSites holds the ServiceSites of the connections that have packets. It is safe for concurrent use.
@@ -75,7 +78,9 @@ func isTiedToSite(packet *Packet, c *connection, route *pathgroup.Route) bool {
 func (s *serviceSites) trackSite(packet *Packet, c *connection, site mesh.SiteID) {
 	state, key := s.findState(packet, c, site)
 	if state != nil {
-		state.lastSecond.Store(toSecond(packet.Time))
+		if state.lastSecond.Store(toSecond(packet.Time)); state.isReviewed.Load() && SiteHealth(state.health.Load()) == SiteHealthy {
+			c.setFlag(flagCarriedByUnhealthySite, false)
+		}
 	} else if key.Service != 0 {
 		state = &serviceSiteState{startTime: packet.Time}
 		state.lastSecond.Store(toSecond(packet.Time))
@@ -87,6 +92,15 @@ func (s *serviceSites) trackSite(packet *Packet, c *connection, site mesh.SiteID
 		s.states[key] = state
 	}
 }
+
+// mayBeUnhealthy reports whether site, which has hosts of its own, has not been reviewed. It may have been unhealthy all along.
+func (s *serviceSites) mayBeUnhealthy(packet *Packet, c *connection, site mesh.SiteID) bool {
+	state, key := s.findState(packet, c, site)
+	return key.Service != 0 && (state == nil || !state.isReviewed.Load()) && HasSeparateHosts(packet.Routes.Service(key.Service))
+}
+
+// HasSeparateHosts tells a service whose sites have hosts of their own, which a connection cannot survive leaving, from the gateways of one LAN.
+func HasSeparateHosts(service *config.Service) bool { return service.FailoverDelay >= time.Second }
 
 func (s *serviceSites) findHealth(packet *Packet, c *connection, site mesh.SiteID) SiteHealth {
 	if s.hasUnhealthySite.Load() {
@@ -117,6 +131,7 @@ func (t *Table) ReviewServiceSites(now mesh.Time, readHealth func(site ServiceSi
 	for site, state := range states {
 		health := readHealth(site, state.startTime)
 		state.health.Store(uint32(health))
+		state.isReviewed.Store(true)
 		hasUnhealthySite = hasUnhealthySite || health != SiteHealthy
 	}
 	s.hasUnhealthySite.Store(hasUnhealthySite)

@@ -10,7 +10,7 @@ import (
 )
 
 func pushPacket(b *backlog, hostID uint64, packet []byte) bool {
-	return b.pushFrame(&frame{packet: packet, state: forwardingState{label: flowLabel{hostID: hostID}}})
+	return b.pushFrame(&frame{packet: packet, state: flowState{hostID: hostID}})
 }
 
 func TestBacklogShedsOnlyTheHeavyHosts(t *testing.T) {
@@ -55,14 +55,7 @@ func TestFullBacklogKeepsItsPacketsIntactAndInOrder(t *testing.T) {
 func TestCriticalPacketOvertakesTheBacklog(t *testing.T) {
 	m := newDuplicatingMesh(t, mesh.Path{})
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
-	// The first packet leaves its queue only after it was sent, and until then later ones join it instead of the backlog.
-	m.waitUntil("the release of the first packet", func() bool {
-		e := m.client.cache.findEntry(serverTuple)
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		return len(e.heldPackets) == 0
-	})
-	worker, payment := m.client.newEgress(), newPacket(paymentTuple, 0)
+	worker, payment := m.client.newEgress(&m.client.defaultLAN), newPacket(paymentTuple, 0)
 	defer worker.freeMemory()
 	if err := worker.readFrames(&memoryDevice{unread: append(newPackets(serverTuple, 500), payment)}); err != nil {
 		t.Fatal(err)

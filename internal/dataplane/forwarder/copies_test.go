@@ -1,16 +1,17 @@
 package forwarder
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 var (
@@ -18,25 +19,18 @@ var (
 	directPath   = mesh.Path{Site: 4}
 )
 
-// newDuplicatingMesh opens a critical flow whose client, unknown to the server, sends copies on second.
+// newDuplicatingMesh opens a critical flow whose client sends copies on second.
 func newDuplicatingMesh(t *testing.T, second mesh.Path) *testMesh {
 	m := newTestMesh(t)
 	m.replaceSession(1, 1, 1)
 	m.client.transferPackets(m.server, newPacket(paymentTuple, ippacket.FlagSYN))
-	// Until another goroutine has finished releasing the SYN, later packets queue behind it, and injectPackets does not wait for them.
-	m.waitUntil("the release of the SYN", func() bool {
-		e := m.client.cache.findEntry(paymentTuple)
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		return len(e.heldPackets) == 0
-	})
 	m.advanceTime(time.Second)
 	m.setClientPaths(directPath, mesh.SecondPath{Path: second})
 	return m
 }
 
 func (m *testMesh) setClientPaths(first mesh.Path, second mesh.SecondPath) {
-	m.client.setPaths(m.client.cache.findEntry(paymentTuple), mesh.Decision{Path: first, Second: second})
+	m.client.moveGroup(paymentTuple, first, second)
 }
 
 // replaceSession is a key rotation between the client and the server, or a restart of an end whose boot nonce changes.
@@ -47,18 +41,12 @@ func (m *testMesh) replaceSession(keyID uint8, clientBootNonce, serverBootNonce 
 	m.server.options.Codec.SetPeerState(3, datapathtest.NewPeerState(m.client.endpoints, atServer))
 }
 
-func (m *testMesh) sendFromClient(path mesh.Path, payload []byte) {
-	output := m.client.newTransmitter(nil)
-	output.sendPayload(datapath.Route{Path: path}, 0, payload)
-	output.flush()
-}
-
 // expectNoMorePackets sends a marker behind whatever is in flight on each path.
 func (m *testMesh) expectNoMorePackets() {
 	m.t.Helper()
 	marker := newPacket(paymentTuple, 0, []byte("marker")...)
 	for _, path := range []mesh.Path{directPath, secondPath, relayedPath} {
-		m.sendFromClient(path, marker)
+		m.sendFromClient(path, encodePayload(marker))
 		m.server.expectPackets(marker)
 	}
 }
@@ -94,7 +82,7 @@ func TestEachPacketIsDeliveredOnceThroughEveryChangeOfPaths(t *testing.T) {
 			t.Errorf("second path %s: client %+v and server %+v, expected copies %+v", step.name, sent, received, expected)
 		}
 	}
-	m.advanceTime(3 * sweepInterval)
+	m.advanceTime(3 * time.Second)
 	if savedCount := m.server.ReadStatistics().Copies.SavedPackets; savedCount != 0 {
 		t.Errorf("%d packets saved without any loss", savedCount)
 	}
@@ -120,7 +108,7 @@ func TestCopiesSaveThePacketsOfAFailedPath(t *testing.T) {
 	m.setClientPaths(secondPath, mesh.SecondPath{Path: relayedPath})
 	m.client.SetUplinkSockets(secondPath.Local, nil)
 	m.client.transferPackets(m.server, newPackets(paymentTuple, 10)...)
-	m.advanceTime(3 * sweepInterval)
+	m.advanceTime(3 * time.Second)
 	total, ofFlow := m.server.ReadStatistics().Copies, m.server.ReadFlowCopies(flow.NewTupleKey(paymentTuple.Reverse()))
 	if total.SavedPackets != 10 || ofFlow != total {
 		t.Errorf("total %+v and flow %+v, expected the same with 10 saved packets", total, ofFlow)
@@ -130,13 +118,13 @@ func TestCopiesSaveThePacketsOfAFailedPath(t *testing.T) {
 func TestSequenceNumbersOutlastKeyRotationButNotTheSender(t *testing.T) {
 	m := newDuplicatingMesh(t, mesh.Path{})
 	packet := newPacket(paymentTuple, 0)
-	m.sendFromClient(directPath, appendDuplicated(nil, duplicateHeader{sequence: 1}, packet))
+	m.sendFromClient(directPath, encodeNumbered(wire.RoleOriginal, packet))
 	m.server.expectPackets(packet)
 	m.replaceSession(2, 1, 1)
-	m.sendFromClient(secondPath, appendDuplicated(nil, duplicateHeader{sequence: 1, isCopy: true}, packet))
+	m.sendFromClient(secondPath, encodeNumbered(wire.RoleSecondCopy, packet))
 	m.expectNoMorePackets()
 	m.replaceSession(3, 2, 1)
-	m.sendFromClient(directPath, appendDuplicated(nil, duplicateHeader{sequence: 1}, packet))
+	m.sendFromClient(directPath, encodeNumbered(wire.RoleOriginal, packet))
 	m.server.expectPackets(packet)
 }
 
@@ -149,7 +137,7 @@ func TestRateLimitsDoNotApplyToCopies(t *testing.T) {
 
 func TestQueuedOriginalIsNotSentToARestartedReceiver(t *testing.T) {
 	m := newDuplicatingMesh(t, secondPath)
-	m.client.copyPriority(m.client.cache.findEntry(paymentTuple), policy.DefaultID)
+	m.applyEdit(fmt.Sprint("update policy payment priority=", policy.DefaultPriority))
 	m.client.SetRateLimits(directPath, mesh.RateLimits{policy.DefaultPriority: 1})
 	for index := range byte(5) {
 		m.client.transferPackets(m.server, newPacket(paymentTuple, 0, append(make([]byte, 1000), index)...))
@@ -173,11 +161,11 @@ func TestQueuedOriginalIsNotSentToARestartedReceiver(t *testing.T) {
 func TestLargeTransferIsNotDoubled(t *testing.T) {
 	m := newDuplicatingMesh(t, secondPath)
 	const packetCount, packetSize = 1000, 1000
-	packet, startTime := newPacket(paymentTuple, 0, make([]byte, packetSize-40)...), time.Now()
+	packet := newPacket(paymentTuple, 0, make([]byte, packetSize-40)...)
 	for range packetCount {
 		m.client.injectPackets(packet)
 	}
-	maxSize := duplicate.MaxBurstSize + uint64(time.Since(startTime).Seconds()*float64(duplicate.MaxFlowRate)/8)
+	const maxSize = duplicate.MaxBurstSize
 	copies := m.client.ReadFlowCopies(flow.NewTupleKey(paymentTuple))
 	if copies.SentBytes > maxSize || copies.SentPackets+copies.SkippedPackets != packetCount {
 		t.Errorf("copies %+v of %d packets, expected at most %d bytes and the rest skipped", copies, packetCount, maxSize)
@@ -186,9 +174,33 @@ func TestLargeTransferIsNotDoubled(t *testing.T) {
 
 func TestMalformedDuplicatedPacketsAreDropped(t *testing.T) {
 	m := newDuplicatingMesh(t, mesh.Path{})
-	valid := appendDuplicated(nil, duplicateHeader{}, newPacket(paymentTuple, 0))
-	for _, payload := range [][]byte{valid[:3], valid[:duplicateHeaderSize], appendDuplicated(nil, duplicateHeader{}, valid)} {
+	valid := encodeNumbered(wire.RoleOriginal, newPacket(paymentTuple, 0))
+	for _, payload := range [][]byte{valid[:3], valid[:numberedHeaderSize], encodeNumbered(wire.RoleOriginal, valid)} {
 		m.sendFromClient(directPath, payload)
 	}
 	m.server.expectDrops(DropMalformed, 3)
+}
+
+func encodeNumbered(role wire.PacketRole, packet []byte) []byte {
+	return append(wire.AppendFlowHeader(nil, &wire.FlowHeader{IsOwned: true, HasSequence: true, Sequence: 1, Role: role}), packet...)
+}
+
+func TestFirstReplyHasACopyBeforeAnyRecord(t *testing.T) {
+	m := newTestMesh(t)
+	m.areRecordsLost, m.client.decision.Second = true, mesh.SecondPath{Path: secondPath}
+	m.client.transferPackets(m.server, newPacket(paymentTuple, ippacket.FlagSYN))
+	m.server.SetUplinkSockets(directPath.Remote, nil)
+	m.server.transferPackets(m.client, newPacket(paymentTuple.Reverse(), ippacket.FlagSYN|ippacket.FlagACK))
+}
+
+func TestManyCallsOfOneGroupKeepTheirCopies(t *testing.T) {
+	const callCount, packetSize = 400, 1000 // three times duplicate.MaxBurstSize at one instant
+	m := newTestMesh(t)
+	m.client.decision.Second = mesh.SecondPath{Path: secondPath}
+	for port := range callCount {
+		m.client.transferPackets(m.server, newPacket(newHostTuple(2, 1000+port, "10.0.4.2:8583"), ippacket.FlagSYN, make([]byte, packetSize)...))
+	}
+	if copies := m.client.ReadTotalCopies(); copies.SentPackets != callCount || m.client.countOwnedGroups() != 1 {
+		t.Errorf("copies %+v in %d groups, expected %d packets in 1", copies, m.client.countOwnedGroups(), callCount)
+	}
 }

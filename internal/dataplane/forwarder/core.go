@@ -146,8 +146,6 @@ const (
 	reviewInterval = 30 * time.Millisecond
 	// maxHealthReportDelay is how long a site's first packets may precede the report that it is unhealthy.
 	maxHealthReportDelay = 1500 * time.Millisecond
-	// minSeparateFailoverDelay tells sites with hosts of their own, which a connection cannot survive leaving, from the gateways of one LAN.
-	minSeparateFailoverDelay = time.Second
 	// minWatchTime lets the probes of a site that had no packets be answered.
 	minWatchTime = 300 * time.Millisecond
 )
@@ -170,7 +168,7 @@ func (f *Forwarder) readSiteHealth(now mesh.Time, site conntrack.ServiceSite, st
 	switch unhealthyTime := f.core.FindUnhealthyTime(now, site.Site, service); {
 	case unhealthyTime == 0:
 		return conntrack.SiteHealthy
-	case service.FailoverDelay >= minSeparateFailoverDelay && now.Sub(max(unhealthyTime, startTime)) < maxHealthReportDelay:
+	case conntrack.HasSeparateHosts(service) && now.Sub(max(unhealthyTime, startTime)) < maxHealthReportDelay:
 		return conntrack.SiteUnhealthy
 	}
 	return conntrack.SiteReplaced

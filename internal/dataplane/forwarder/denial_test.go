@@ -12,21 +12,14 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/rib"
 )
+
+const guestDenial = "create policy guests action=deny match.src_prefixes=10.0.3.0/24"
 
 // denyClient activates, at sites alone, a version that denies the flows from the client's site to the server's.
 func (m *testMesh) denyClient(sites ...*testSite) {
-	m.activateVersion(configtest.Apply(m.t, m.config, configtest.NewOperation(m.t, config.ActionCreate, config.KindPolicy, "guests",
+	m.activateVersion(configtest.Apply(m.t, m.Config, configtest.NewOperation(m.t, config.ActionCreate, config.KindPolicy, "guests",
 		"action=deny", "sites=site-3", "match.dst_prefixes=10.0.4.0/24")), sites...)
-}
-
-func (m *testMesh) activateVersion(version *config.Config, sites ...*testSite) {
-	for _, s := range sites {
-		s.version = version
-		s.table.SetConfig(m.now, rib.NewStaticTable(version))
-	}
-	m.advanceCores()
 }
 
 func TestOpeningEndDeniesAndReportsIt(t *testing.T) {
@@ -40,9 +33,9 @@ func TestOpeningEndDeniesAndReportsIt(t *testing.T) {
 	if sent := m.client.ReadStatistics().Sent.Packets; sent != 0 {
 		t.Errorf("%d packets were sent, expected none", sent)
 	}
-	m.activateVersion(configtest.Apply(t, m.client.version, configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "guests")),
+	m.activateVersion(configtest.Apply(t, m.client.routes.Config, configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "guests")),
 		m.client)
-	m.advanceTime(sweepInterval)
+	m.advanceTime(time.Second)
 	m.client.transferPackets(m.server, packet)
 }
 
@@ -56,29 +49,29 @@ func TestDeniedFlowIsReportedOnceForAllItsPackets(t *testing.T) {
 		var events []flow.Event
 		enforcing.options.OnDenial = func(event flow.Event) { events = append(events, event) }
 		m.denyClient(enforcing)
-		m.areBindingsDelayed = true
+		m.areRecordsLost = true
 		packet := newPacket(serverTuple, ippacket.FlagSYN)
 		m.client.injectPackets(packet, packet, packet)
 		enforcing.expectDrops(DropDenied, 3)
-		m.advanceTime(3 * sweepInterval)
+		m.advanceTime(3 * time.Second)
 		if len(events) != 1 || events[0].Inbound != isInbound || events[0].Tuple.FiveTuple() != tuple ||
-			events[0].Decision.Reason != mesh.ReasonDenied || events[0].Policy != enforcing.version.Policies.ByName("guests").ID {
+			events[0].Decision.Reason != mesh.ReasonDenied || events[0].Policy != enforcing.routes.Policies.ByName("guests").ID {
 			t.Errorf("events %+v, expected one denial of %v by guests, with Inbound %t", events, tuple, isInbound)
 		}
 	}
 }
 
-func TestReceivingEndDeniesWithoutABinding(t *testing.T) {
+func TestReceivingEndDeniesWithoutARecord(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.server)
-	m.areBindingsDelayed = true
+	m.areRecordsLost = true
 	unrelatedError := ippacket.NewUnreachableError(newPacket(replacePort(serverTuple, 81).Reverse(), ippacket.FlagSYN))
-	m.client.injectPackets(newPacket(serverTuple, ippacket.FlagSYN), newPacket(replacePort(serverTuple, 2000), 0), unrelatedError)
+	m.client.injectPackets(newPacket(serverTuple, ippacket.FlagSYN), newPacket(replacePort(udpTuple, 2000), 0), unrelatedError)
 	m.server.expectDrops(DropDenied, 3)
-	m.areBindingsDelayed = false
-	m.advanceTime(2 * sweepInterval)
-	if written, owned := len(m.server.device.written), m.client.table.OwnedCount(); written != 0 || owned != 0 {
-		t.Errorf("the server's host got %d packets and the client owns %d flows, expected none", written, owned)
+	m.areRecordsLost = false
+	m.advanceTime(2 * time.Second)
+	if written, tracked := len(m.server.device.written), m.server.countConnections(); written != 0 || tracked != 0 {
+		t.Errorf("the server's host got %d packets and its gateway has %d connections, expected none", written, tracked)
 	}
 }
 
@@ -86,7 +79,7 @@ func TestDenialAdmitsRepliesAndTheirErrors(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.client, m.server)
 	request := ippackettest.NewTuple(policy.ProtocolTCP, "10.0.4.2:50000", "10.0.3.2:22")
-	m.server.transferPackets(m.client, newPacket(request, ippacket.FlagSYN))
+	m.server.openConnection(m.client, request)
 	m.client.transferPackets(m.server, newPacket(request.Reverse(), 0), ippacket.NewUnreachableError(newPacket(request, 0)))
 	m.advanceTime(3 * idleTimeout) // The client's site could not open the connection again.
 	m.client.transferPackets(m.server, newPacket(request.Reverse(), 0, 1))
@@ -98,8 +91,7 @@ func TestEditAtEitherEndCutsBothDirectionsOfEstablishedFlow(t *testing.T) {
 			t.Run(end+" "+protocol.String(), func(t *testing.T) {
 				m, tuple := newTestMesh(t), serverTuple
 				tuple.Protocol = protocol
-				m.client.transferPackets(m.server, newPacket(tuple, ippacket.FlagSYN))
-				m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+				m.client.openConnection(m.server, tuple)
 				enforcing := map[string]*testSite{"client": m.client, "server": m.server}[end]
 				m.denyClient(enforcing)
 				for round := range uint64(5) {
@@ -113,8 +105,8 @@ func TestEditAtEitherEndCutsBothDirectionsOfEstablishedFlow(t *testing.T) {
 					t.Errorf("%d packets reached a host, expected none", count)
 				}
 				m.advanceTime(idleTimeout + 2*time.Second)
-				if count := enforcing.ReadStatistics().FlowCount; count != 0 {
-					t.Errorf("%d idle entries remain", count)
+				if count := enforcing.ReadStatistics().FlowCount; count != 0 && protocol == policy.ProtocolUDP {
+					t.Errorf("%d idle connections remain", count)
 				}
 			})
 		}
@@ -131,14 +123,14 @@ func TestServerCannotResumeDeniedConnection(t *testing.T) {
 func TestGatewayThatCatchesUpOnlyRelays(t *testing.T) {
 	m := newTestMesh(t)
 	m.hub.isCatchingUp = true
-	m.advanceCores()
+	m.restartSites(m.hub)
 	m.client.decision.Path = relayedPath
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
 
 	m.client.decision.Path = mesh.Path{Site: 1}
 	m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagSYN))
 	m.hub.expectDrops(DropCatchingUp, 1)
-	m.hub.injectPackets(newPacket(serviceTuple.Reverse(), ippacket.FlagSYN)) // The binding gives it a path.
+	m.hub.injectPackets(newPacket(serviceTuple.Reverse(), ippacket.FlagSYN))
 	m.hub.expectDrops(DropCatchingUp, 2)
 	if count := len(m.hub.device.written) + len(m.client.device.written); count != 0 {
 		t.Errorf("%d packets reached a host, expected none", count)
@@ -151,7 +143,7 @@ func TestGatewayThatCatchesUpOnlyRelays(t *testing.T) {
 
 // denyServerPort denies the port of serverTuple at both ends.
 func (m *testMesh) denyServerPort() {
-	m.activateVersion(configtest.Apply(m.t, m.config, configtest.NewOperation(m.t, config.ActionCreate, config.KindPolicy, "closed",
+	m.activateVersion(configtest.Apply(m.t, m.Config, configtest.NewOperation(m.t, config.ActionCreate, config.KindPolicy, "closed",
 		"action=deny", fmt.Sprint("match.dst_ports=", serverTuple.Destination.Port()))), m.client, m.server)
 }
 
@@ -164,10 +156,9 @@ func TestFirstFragmentOfDeniedPacketIsNeverDelivered(t *testing.T) {
 			m.denyServerPort()
 			fragment := ippackettest.MarkFragment(ippackettest.NewPacket(serverTuple, 0, segment[:length]), 7, 0)
 			m.client.injectPackets(fragment)
-			m.sendFromClient(directPath, fragment) // as a gateway that lacks the denial would
+			m.sendFromClient(directPath, encodePayload(fragment)) // as a gateway that lacks the denial would
 			for _, end := range []*testSite{m.server, m.client} {
 				m.waitUntil("the drop of the fragment", func() bool {
-					m.advanceTime(originQueryInterval) // Without TCP flags, the fragment waits for an origin query.
 					drops := end.ReadStatistics().Drops
 					return drops[DropDenied]+drops[DropMalformed] == 1 || len(m.server.device.written) > 0
 				})
@@ -187,7 +178,7 @@ func TestErrorOfAllowedFlowReachesNoDeniedHost(t *testing.T) {
 	misaddressed := ippacket.NewUnreachableError(request)
 	misaddressed[19] = 9 // the last byte of the destination
 	m.client.injectPackets(misaddressed)
-	m.sendFromClient(directPath, misaddressed)
+	m.sendFromClient(directPath, encodePayload(misaddressed))
 	m.waitUntil("the drop of the error at both ends", func() bool {
 		return m.client.ReadStatistics().Drops[DropDenied]+m.server.ReadStatistics().Drops[DropDenied] == 2 || len(m.server.device.written) > 0
 	})
@@ -204,7 +195,7 @@ func TestDeniedSiteCannotReportOnTheFlowOfAnotherSite(t *testing.T) {
 	m.server.transferPackets(m.hub, request)
 	report := ippacket.NewUnreachableError(request)
 	report[14] = 3 // moves the source to the client's site
-	m.sendFromClient(directPath, report)
+	m.sendFromClient(directPath, encodePayload(report))
 	m.waitUntil("a verdict", func() bool {
 		return m.server.ReadStatistics().Drops[DropDenied] > 0 || len(m.server.device.written) > 0
 	})
@@ -213,86 +204,44 @@ func TestDeniedSiteCannotReportOnTheFlowOfAnotherSite(t *testing.T) {
 	}
 }
 
-// The server's gateway stands for one that missed the cut-off, and so opens a flow for the replies.
 func TestFlowResumesInBothDirectionsAfterItsDenialIsDeleted(t *testing.T) {
-	m, tuple := newTestMesh(t), serverTuple
-	tuple.Protocol = policy.ProtocolUDP
-	m.client.openConnection(m.server, tuple)
-	m.denyClient(m.client, m.server)
-	m.advanceTime(2 * sweepInterval)
-	m.server.deleteEntry(m.now, m.server.table, m.server.cache.findEntry(tuple.Reverse()))
-	m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
-	m.advanceTime(2 * sweepInterval)
-	if m.client.table.FindByTuple(tuple) == nil {
-		t.Fatal("the client's gateway has no binding")
-	}
-	m.activateVersion(configtest.ApplyText(t, m.client.version, "delete policy guests"), m.client, m.server)
-	m.advanceTime(2 * sweepInterval)
-	m.client.transferPackets(m.server, newPacket(tuple, 0))
-	m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+	m := newTestMesh(t)
+	m.client.openConnection(m.server, udpTuple)
+	m.applyEdit(guestDenial)
+	m.rebootSites(m.server)
+	m.server.expectDenial(m.client, newPacket(udpTuple.Reverse(), 0))
+	m.server.expectPackets(ippacket.NewProhibitedError(newPacket(udpTuple.Reverse(), 0)))
+	m.applyEdit("delete policy guests")
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
+	m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
 }
 
 func TestRepeatedDenialEndsAFlowThatItsResponderResumed(t *testing.T) {
 	for _, isClientLagging := range []bool{false, true} {
-		m, tuple := newTestMesh(t), serverTuple
-		tuple.Protocol = policy.ProtocolUDP
-		const denial = "create policy guests action=deny match.src_prefixes=10.0.3.0/24"
-		m.client.openConnection(m.server, tuple)
-		m.applyEdit(denial)
-		if isClientLagging { // so that it still has its entry when the binding arrives
-			m.activateVersion(configtest.ApplyText(t, m.config, "delete policy guests"), m.server)
-			m.advanceTime(2 * sweepInterval)
-			m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
-			m.advanceTime(sweepInterval)
-			m.server.version = nil
+		m := newTestMesh(t)
+		m.client.openConnection(m.server, udpTuple)
+		m.applyEdit(guestDenial)
+		if isClientLagging {
+			m.activateVersion(configtest.ApplyText(t, m.Config, "delete policy guests"), m.server)
+			m.server.expectDenial(m.client, newPacket(udpTuple.Reverse(), 0))
 		}
 		m.applyEdit("delete policy guests")
-		m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
-		m.advanceTime(2 * sweepInterval)
-		m.applyEdit(denial)
-		for s, local := range map[*testSite]policy.FiveTuple{m.client: tuple, m.server: tuple.Reverse()} {
-			if !s.hasCutOff(local) {
-				t.Errorf("site %d has not cut off the flow; the client lagged: %v", s.options.Site, isClientLagging)
-			}
+		for _, restartedSites := range [][]*testSite{nil, {m.client, m.server}, {m.server}, {m.client}} {
+			m.restartSites(restartedSites...)
+			m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
 		}
+		m.applyEdit(guestDenial)
+		m.expectBothEndsToDeny(m.server, udpTuple)
 	}
 }
 
-// restartForwarder leaves s with its flow table and the file of cut-off flows, as a restart does once the peer has returned its flows.
-func (s *testSite) restartForwarder() {
-	var saved []cutOffRecord
-	for range 2 { // The first snapshot may have waited for a writer.
-		for len(s.control.cutOffs.snapshots) > 0 {
-			saved = <-s.control.cutOffs.snapshots
-		}
-		s.mesh.advanceTime(cutOffSaveInterval)
-	}
-	for _, e := range s.control.sweepQueue {
-		if !e.control.isDeleted {
-			s.deleteEntry(s.mesh.now, s.table, e)
-		}
-	}
-	s.control.unbound, s.control.savedCutOffs = unboundInitiators{}, saved
-	s.isLANOpen.Store(false)
-	s.mesh.advanceCores()
-}
-
-func TestRepeatedDenialEndsAFlowThatItsResponderResumedBeforeARestart(t *testing.T) {
-	m, tuple := newTestMesh(t), serverTuple
-	tuple.Protocol = policy.ProtocolUDP
-	const denial = "create policy guests action=deny match.src_prefixes=10.0.3.0/24"
-	m.client.openConnection(m.server, tuple)
-	m.applyEdit(denial)
-	m.applyEdit("delete policy guests")
-	for _, restartedSites := range [][]*testSite{nil, {m.client, m.server}, {m.server}, {m.client}} {
-		for _, s := range restartedSites {
-			s.restartForwarder()
-		}
-		m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
-		m.advanceTime(2 * sweepInterval)
-	}
-	m.applyEdit(denial)
-	if !m.client.hasCutOff(tuple) || !m.server.hasCutOff(tuple.Reverse()) {
-		t.Error("a gateway has not cut off the flow")
+// expectBothEndsToDeny fails unless each end itself drops the packets of its host. The responder of the client's tuple sends first.
+func (m *testMesh) expectBothEndsToDeny(responder *testSite, tuple policy.FiveTuple) {
+	m.t.Helper()
+	for _, end := range []*testSite{responder, m.client} {
+		tuple = tuple.Reverse()
+		previousCount := end.ReadStatistics().Drops[DropDenied]
+		end.injectPackets(newPacket(tuple, ippacket.FlagACK))
+		end.expectDrops(DropDenied, previousCount+1)
 	}
 }

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"net/netip"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,21 +16,25 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup/pathgrouptest"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
-	testMaxFlows = 16
-	paymentPort  = 8583
-	// restorationTime exceeds the time for which a flow table that has just started waits for its peers to return flows.
-	restorationTime = 2 * time.Minute
+	paymentPort = 8583
+	// idleTimeout is that of conntrack, for most flows.
+	idleTimeout = time.Minute
+	// testCapacity is small, so that a test can fill the connection table.
+	testCapacity = 4096
 )
 
 // memoryDevice is a Device whose packets pass through channels.
@@ -72,100 +77,177 @@ func (d *memoryDevice) Close() error {
 	return nil
 }
 
-// testMesh is three Forwarders with real flow tables and loopback sockets. The test's goroutine is the core of all of them.
+// testMesh is three Forwarders with real group tables and loopback sockets. The test's goroutine is the core of all of them.
+// Packets take real time, and the tables' messages and timers virtual time.
 type testMesh struct {
-	t      *testing.T
-	now    mesh.Time
-	config *config.Config
+	*pathgrouptest.Network
+	t     *testing.T
+	clock atomic.Int64 // Network.Now, for the data plane
 	// hub is site 1, a relay that serves 172.16.0.0/24. client is site 3 and server is site 4.
 	hub, client, server *testSite
 	sites               map[mesh.SiteID]*testSite
-	bindings            []func() // in flight
-	areBindingsDelayed  bool
-	isOld               bool   // so that a site without an InitiatorFile has lost it
-	copyDirectory       string // of the sites' InitiatorCopyFile, or empty
-	directory           string // of the sites' InitiatorFile, or empty
+	areRecordsLost      bool
 }
 
 type testSite struct {
 	*Forwarder
-	mesh      *testMesh
-	device    *memoryDevice
-	table     *flow.Table
-	endpoints []netip.AddrPort
-	decision  mesh.Decision  // for every new flow
-	version   *config.Config // nil for that of the mesh
+	node         *pathgrouptest.Node
+	mesh         *testMesh
+	device       *memoryDevice
+	memory       *mesh.HeapMemory
+	hasLostState bool
+	sockets      []*udp.Socket
+	endpoints    []netip.AddrPort
+	expiryTime   mesh.Time
 
-	decisionBySite map[mesh.SiteID]mesh.Decision // replaces decision for the flows to a site
+	decision       mesh.Decision                 // for every new group
+	decisionBySite map[mesh.SiteID]mesh.Decision // replaces decision for the flows to a site, or formerly at it
+	pendingClasses map[pathgroup.Class]bool
+	placementCount int
+	routes         *rib.Table
 	isCatchingUp   bool
+
+	departedSite, unhealthySite mesh.SiteID // of any service
+	unhealthyTime               mesh.Time
 }
 
 func newTestMesh(t *testing.T) *testMesh {
-	m := startTestMesh(t, "", "")
-	m.advanceTime(restorationTime)
-	return m
-}
-
-func startTestMesh(t *testing.T, directory, copyDirectory string) *testMesh {
-	return (&testMesh{t: t, directory: directory, copyDirectory: copyDirectory}).startSites()
-}
-
-func (m *testMesh) startSites() *testMesh {
-	t := m.t
-	m.now, m.sites = mesh.Time(time.Hour), map[mesh.SiteID]*testSite{}
-	m.config = configtest.Apply(t, configtest.New(t, 5),
-		configtest.NewOperation(t, config.ActionCreate, config.KindPolicy, "payment", "priority=0", "match.dst_ports=[8583]"))
+	m := &testMesh{Network: pathgrouptest.NewNetwork(t, 1), t: t, sites: map[mesh.SiteID]*testSite{}}
+	m.Delay = 0
+	m.IsDropped = func(mesh.SiteID, wire.GroupMessage, []wire.GroupRecord) bool { return m.areRecordsLost }
+	m.Config = configtest.ApplyText(t, m.Config, "create policy payment priority=0 match.dst_ports=[8583]")
 	m.hub, m.client, m.server = m.addSite(1), m.addSite(3), m.addSite(4)
-	m.client.decision = mesh.Decision{Path: mesh.Path{Site: 4}, Reason: mesh.ReasonWithinSLA}
-	m.server.decision = mesh.Decision{Path: mesh.Path{Site: 3}, Reason: mesh.ReasonWithinSLA}
 	return m
 }
 
+// addSite starts a site whose flows lead to the client, and the client's to the server.
 func (m *testMesh) addSite(id mesh.SiteID) *testSite {
-	s := &testSite{mesh: m, device: &memoryDevice{batches: make(chan [][]byte), written: make(chan []byte, 1024)}}
-	s.table = flow.NewTable(m.now, flow.Options{
-		Site: id, Config: rib.NewStaticTable(m.config), Random: rand.NewPCG(uint64(id), 0), Selector: s, Sender: s, Router: s,
-		OnEvent: func(event flow.Event) { s.HandleFlowEvent(event) },
-	})
-	s.Forwarder = Start(Options{
-		Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {},
-		InitiatorFile: m.getInitiatorPath(id), InitiatorCopyFile: m.getCopyPath(id), IsNewMesh: !m.isOld,
-	})
-	m.t.Cleanup(func() { _ = s.Close() })
+	s := &testSite{node: m.AddNode(id), mesh: m, memory: new(mesh.HeapMemory), routes: rib.NewStaticTable(m.Config)}
+	if s.decision = newDecision(mesh.Path{Site: 3}); id == 3 {
+		s.decision.Path = directPath
+	}
+	s.node.Configure = func(options *pathgroup.Options) {
+		options.Config, options.Prober = s.routes.Config, liveProber{s.node}
+		options.FindConnection = func(now mesh.Time, site mesh.SiteID, key mesh.ConnectionKey) (wire.TupleAnswer, pathgroup.Handle) {
+			return s.AnswerQuery(now, site, key)
+		}
+	}
+	s.node.OnStart, s.node.OnEvent = s.startForwarder, func(event pathgroup.Event) { s.HandleGroupEvent(&event) }
+	m.sites[id] = s
+	s.node.Start()
+	m.t.Cleanup(s.stopForwarder)
+	m.advanceTime(time.Second)
+	return s
+}
+
+func newDecision(path mesh.Path) mesh.Decision {
+	return mesh.Decision{Path: path, Reason: mesh.ReasonWithinSLA}
+}
+
+// liveProber permits every move: each path has just answered, and has also failed.
+type liveProber struct{ *pathgrouptest.Node }
+
+func (liveProber) GetEvidence(now mesh.Time, _ mesh.Path) pathgroup.Evidence {
+	return pathgroup.Evidence{RoundTripTime: now, AnswerTime: now, IsMissing: true, HasFailed: true}
+}
+
+func (s *testSite) startForwarder() {
+	m, id := s.mesh, s.node.Site
+	s.device, s.pendingClasses = &memoryDevice{batches: make(chan [][]byte), written: make(chan []byte, 2*testCapacity)}, map[pathgroup.Class]bool{}
+	s.Forwarder, _ = startWorkers(Options{Site: id, Config: m.Config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, Wake: func() {}},
+		func() mesh.Time { return mesh.Time(m.clock.Load()) })
+	s.Attach(m.Now, s, s, conntrack.Options{Memory: s.memory, Capacity: testCapacity, CookieKey: []byte{byte(id)}, HasLostState: s.hasLostState})
+	s.sockets, s.endpoints = nil, nil
 	for uplink := range mesh.UplinkIndex(2) {
-		options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 1 << 20, Coalesce: true}
+		options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 4 << 20, Coalesce: true}
 		sockets, err := udp.ListenGroup(options, []udp.Queue{{Blocking: true, ProbesMTU: true}}, nil)
 		if err != nil {
 			m.t.Fatal(err)
 		}
-		m.t.Cleanup(func() { _ = sockets[0].Close() })
 		s.SetUplinkSockets(uplink, sockets)
-		s.endpoints = append(s.endpoints, sockets[0].LocalAddr())
+		s.sockets, s.endpoints = append(s.sockets, sockets[0]), append(s.endpoints, sockets[0].LocalAddr())
 	}
 	for otherID, other := range m.sites {
-		local, remote := datapathtest.NewSession(0)
-		s.options.Codec.SetPeerState(otherID, datapathtest.NewPeerState(other.endpoints, local))
-		other.options.Codec.SetPeerState(id, datapathtest.NewPeerState(s.endpoints, remote))
+		if other != s {
+			local, remote := datapathtest.NewSession(0)
+			local.PeerBootNonce, remote.PeerBootNonce = other.getBootNonce(), s.getBootNonce()
+			s.options.Codec.SetPeerState(otherID, datapathtest.NewPeerState(other.endpoints, local))
+			other.options.Codec.SetPeerState(id, datapathtest.NewPeerState(s.endpoints, remote))
+		}
 	}
-	m.sites[id] = s
-	return s
+}
+
+func (s *testSite) getBootNonce() uint64 {
+	return uint64(s.endpoints[0].Port())<<16 | uint64(s.endpoints[1].Port())
+}
+
+func (s *testSite) stopForwarder() {
+	if s.node.Table != nil {
+		for _, socket := range s.sockets {
+			_ = socket.Close()
+		}
+		_ = s.Close()
+		s.node.Stop(false)
+	}
+}
+
+// restartSites replaces the processes of sites at once. They keep their runtime memory.
+func (m *testMesh) restartSites(sites ...*testSite) {
+	for _, s := range sites {
+		s.stopForwarder()
+	}
+	for _, s := range sites {
+		s.node.Start()
+		s.hasLostState = false
+	}
+	m.advanceTime(time.Second)
+}
+
+// rebootSites is restartSites without the runtime memory.
+func (m *testMesh) rebootSites(sites ...*testSite) {
+	for _, s := range sites {
+		s.stopForwarder()
+		s.memory, s.node.Memory, s.hasLostState = new(mesh.HeapMemory), new(mesh.HeapMemory), true
+	}
+	m.restartSites(sites...)
+}
+
+// applyEdit activates an operation in the form "action kind name change..." at every site.
+func (m *testMesh) applyEdit(operation string) {
+	m.Config = configtest.ApplyText(m.t, m.Config, operation)
+	m.activateVersion(m.Config, slices.Collect(maps.Values(m.sites))...)
+}
+
+func (m *testMesh) activateVersion(version *config.Config, sites ...*testSite) {
+	for _, s := range sites {
+		if s.routes = rib.NewStaticTable(version); s.node.Table != nil {
+			s.node.Table.SetConfig(m.Now, version)
+		}
+	}
+	m.advanceCores()
 }
 
 func (m *testMesh) advanceCores() {
-	for ; len(m.bindings) > 0 && !m.areBindingsDelayed; m.bindings = m.bindings[1:] {
-		m.bindings[0]()
-	}
+	m.clock.Store(int64(m.Now))
 	for _, s := range m.sites {
-		s.table.RetryPending(m.now)
-		s.table.Advance(m.now)
-		s.Advance(m.now, s.table, rib.NewStaticTable(cmp.Or(s.version, m.config)), s.isCatchingUp)
+		if s.node.Table == nil {
+			continue
+		}
+		for class := range maps.Clone(s.pendingClasses) {
+			s.RequestPlacement(m.Now, class)
+		}
+		if s.Advance(m.Now, s.routes, s.isCatchingUp); m.Now >= s.expiryTime {
+			s.expiryTime = m.Now.Add(time.Second)
+			s.expireState(m.Now)
+		}
 	}
+	m.Run(0)
 }
 
 func (m *testMesh) advanceTime(duration time.Duration) {
 	const step = 100 * time.Millisecond
 	for range duration / step {
-		m.now = m.now.Add(step)
+		m.Run(step)
 		m.advanceCores()
 	}
 }
@@ -202,6 +284,7 @@ func (s *testSite) transferPackets(receiver *testSite, packets ...[]byte) {
 	s.mesh.t.Helper()
 	s.injectPackets(packets...)
 	receiver.expectPackets(packets...)
+	s.waitForRelease()
 }
 
 func (s *testSite) expectCounters(path mesh.Path, expected mesh.DataCounters) {
@@ -214,36 +297,117 @@ func (s *testSite) expectDrops(cause DropCause, count uint64) {
 	s.mesh.waitUntil("drops with cause "+cause.String(), func() bool { return s.ReadStatistics().Drops[cause] == count })
 }
 
-func (s *testSite) PlaceFlow(_ mesh.Time, destination mesh.Destination, _ *policy.Policy, _ mesh.Time) mesh.Decision {
-	if decision, exists := s.decisionBySite[destination.Site]; exists {
-		return decision
+// waitForRelease returns once no later packet queues behind one that was held.
+func (s *testSite) waitForRelease() {
+	s.mesh.t.Helper()
+	s.mesh.waitUntil("the release of all held packets", func() bool { return s.getHeldSize() == 0 })
+}
+
+func (s *testSite) getHeldSize() int {
+	s.held.mutex.Lock()
+	defer s.held.mutex.Unlock()
+	return s.held.size
+}
+
+// findRoute returns the route of the connection on which the local host sends tuple, or nil.
+func (s *testSite) findRoute(tuple policy.FiveTuple) *pathgroup.Route {
+	return s.PathGroups().Directory().FindRoute(s.Connections().FindGroup(conntrack.NewKey(mesh.DefaultSegment, tuple)))
+}
+
+func (s *testSite) getPolicyName(tuple policy.FiveTuple) string {
+	id, _ := s.Connections().FindPolicy(conntrack.NewKey(mesh.DefaultSegment, tuple))
+	return s.routes.Policies.ByID(id).Name
+}
+
+func (s *testSite) countOwnedGroups() (count int) {
+	for group := range s.PathGroups().Groups() {
+		if group.IsOwned {
+			count++
+		}
 	}
-	return s.decision
+	return count
 }
 
-func (*testSite) AddSecondPath(_ mesh.Time, decision mesh.Decision, _ *policy.Policy) mesh.Decision {
-	return decision
+func (s *testSite) moveGroup(tuple policy.FiveTuple, path mesh.Path, second mesh.SecondPath) {
+	m := s.mesh
+	m.t.Helper()
+	decision := m.NewDecision(mesh.ReasonPathFailed, path)
+	decision.Second, decision.IsUrgent = second, true
+	if err := s.PathGroups().MoveGroup(m.Now, s.PathGroups().FindGroup(m.Now, s.findRoute(tuple).Handle), decision); err != nil {
+		m.t.Fatal(err)
+	}
 }
 
-func (*testSite) GetEvidence(now mesh.Time, _ mesh.Path) flow.Evidence {
-	return flow.Evidence{RoundTripTime: now, IsMissing: true, HasFailed: true}
+// PathGroups implements FlowTable.
+func (s *testSite) PathGroups() *pathgroup.Table { return s.node.Table }
+
+// RequestPlacement implements FlowTable.
+func (s *testSite) RequestPlacement(now mesh.Time, class pathgroup.Class) {
+	decision, exists := s.decisionBySite[cmp.Or(class.FormerSite, class.Destination.Site)]
+	if !exists {
+		decision = s.decision
+	}
+	if s.pendingClasses[class] = true; decision.Reason == mesh.ReasonPending {
+		return
+	}
+	delete(s.pendingClasses, class)
+	var route *pathgroup.Route
+	if s.placementCount++; decision.Path.Site != 0 {
+		group, err := s.PathGroups().OpenGroup(now, class, pathgroup.Placement{Decision: decision, Urgency: mesh.Urgent})
+		if err != nil {
+			s.mesh.t.Fatal(err)
+		}
+		route = group.Route
+	}
+	s.HandlePlacement(now, class, route, flow.Decision{Decision: decision})
 }
 
-func (*testSite) GetWireVersion(mesh.SiteID) uint8      { return wire.MaxVersion }
-func (*testSite) RequestRoundTrip(mesh.Time, mesh.Path) {}
-func (*testSite) AddGroup(mesh.Time, *flow.Group)       {}
-func (s *testSite) RemoveGroup(mesh.Time, *flow.Group)  {}
-
-func (s *testSite) SelectControlPath(_ mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {
-	return mesh.Path{Site: site}, time.Millisecond, true
+// HasLeftService implements ServiceHealth.
+func (s *testSite) HasLeftService(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool {
+	return site == s.departedSite
 }
 
-func (s *testSite) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []byte) bool {
-	m, message := s.mesh, bytes.Clone(message)
-	m.bindings = append(m.bindings, func() { m.sites[path.Site].table.HandleMessage(m.now, path.Reverse(s.options.Site), message) })
-	return true
+// FindUnhealthyTime implements ServiceHealth.
+func (s *testSite) FindUnhealthyTime(_ mesh.Time, site mesh.SiteID, _ *config.Service) mesh.Time {
+	if site != s.unhealthySite {
+		return 0
+	}
+	return s.unhealthyTime
 }
 
-func (*testSite) ServesFlows(mesh.Path) bool { return false }
+// WatchServiceSite implements ServiceHealth.
+func (*testSite) WatchServiceSite(_, _ mesh.Time, _ mesh.SiteID, _ mesh.ServiceID) bool { return true }
 
-func (*testSite) IsDown(mesh.Path) bool { return false }
+func (s *testSite) openConnection(server *testSite, tuple policy.FiveTuple) {
+	s.mesh.t.Helper()
+	s.transferPackets(server, newPacket(tuple, ippacket.FlagSYN))
+	server.transferPackets(s, newPacket(tuple.Reverse(), ippacket.FlagSYN|ippacket.FlagACK))
+	s.transferPackets(server, newPacket(tuple, ippacket.FlagACK))
+	s.mesh.advanceTime(2 * time.Second)
+}
+
+// expectDenial fails unless one of the two sites drops packet as denied.
+func (s *testSite) expectDenial(receiver *testSite, packet []byte) {
+	s.mesh.t.Helper()
+	countDenials := func() uint64 {
+		return s.ReadStatistics().Drops[DropDenied] + receiver.ReadStatistics().Drops[DropDenied]
+	}
+	deniedCount, received := countDenials(), receiver.ReadStatistics().Received
+	s.injectPackets(packet)
+	s.mesh.waitUntil("a denial", func() bool { return countDenials() > deniedCount || receiver.ReadStatistics().Received != received })
+	if countDenials() == deniedCount {
+		s.mesh.t.Fatalf("the packet %x was delivered, expected a denial", packet)
+	}
+}
+
+// sendFromClient bypasses the client's checks, as a gateway would that lags or lies.
+func (m *testMesh) sendFromClient(path mesh.Path, payload []byte) {
+	output := m.client.newTransmitter(nil)
+	output.sendPayload(datapath.Route{Path: path}, 0, payload)
+	output.flush()
+}
+
+// encodePayload returns packet behind the header of a flow that its sender's host has opened, and that has no group.
+func encodePayload(packet []byte) []byte {
+	return append(wire.AppendFlowHeader(nil, &wire.FlowHeader{Initiator: mesh.InitiatorLocal, IsOwned: true}), packet...)
+}

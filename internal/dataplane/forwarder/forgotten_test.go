@@ -2,65 +2,78 @@ package forwarder
 
 import (
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// newMeshWithLostRecords returns a mesh whose gateways have all just started with the files in two directories.
-func newMeshWithLostRecords(t *testing.T, directory, copyDirectory string) *testMesh {
-	return (&testMesh{t: t, directory: directory, copyDirectory: copyDirectory, isOld: true}).startSites().openLANs()
-}
-
-// expectBothDirectionsDenied lets the server's host send first, as the responder of the flow with udpTuple.
-func (m *testMesh) expectBothDirectionsDenied() {
-	m.t.Helper()
-	m.server.expectDenial(m.client, newPacket(udpTuple.Reverse(), 0))
-	m.client.expectDenial(m.server, newPacket(udpTuple, 0))
-}
-
 func TestDenialEndsAFlowThatBothGatewaysForgot(t *testing.T) {
-	m := newMeshWithLostRecords(t, t.TempDir(), "")
+	m := newTestMesh(t)
+	m.client.openConnection(m.server, udpTuple)
+	m.rebootSites(m.client, m.server)
 	m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
 	for range 4 {
 		m.advanceTime(idleTimeout / 2)
 		m.client.transferPackets(m.server, newPacket(udpTuple, 0))
 	}
-	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
-	m.waitUntil("the answer", func() bool { return m.server.cache.findEntry(udpTuple.Reverse()).doubt == doubtForLife })
-	m.expectBothDirectionsDenied()
+	m.applyEdit(guestDenial)
+	m.expectBothEndsToDeny(m.server, udpTuple)
 }
 
 func TestForgottenFlowStaysDeniedWhileItsHostSends(t *testing.T) {
-	directory, copyDirectory := t.TempDir(), t.TempDir()
-	m := newMeshWithLostRecords(t, directory, copyDirectory)
-	m.denyClient(m.client, m.server)
+	m := newTestMesh(t)
+	m.applyEdit(guestDenial)
+	m.rebootSites(m.client, m.server)
 	for range 8 {
-		m.expectBothDirectionsDenied()
+		m.expectBothEndsToDeny(m.server, udpTuple)
 		m.advanceTime(idleTimeout / 3)
 	}
-	m.expectBothDirectionsDenied()
-	file := m.server.control.initiators.file
-	m.waitUntil("the runtime copy", func() bool { return file.runtimeCopy.writtenCount.Load() == file.changeCount })
-
-	restarted := newMeshWithLostRecords(t, t.TempDir(), copyDirectory)
-	restarted.denyClient(restarted.client, restarted.server)
-	restarted.expectBothDirectionsDenied()
-	restarted.advanceTime(2 * idleTimeout)
-	restarted.server.injectPackets(newPacket(udpTuple.Reverse(), 0))
-	restarted.waitUntil("the packet of a new flow", func() bool { return restarted.client.ReadStatistics().Received.Packets == 1 })
+	m.restartSites(m.client, m.server)
+	m.expectBothEndsToDeny(m.server, udpTuple)
+	m.advanceTime(2 * idleTimeout)
+	m.server.injectPackets(newPacket(udpTuple.Reverse(), 0))
+	m.waitUntil("the packet of a new flow", func() bool { return m.client.ReadStatistics().Received.Packets == 1 })
 }
 
-func TestNewFlowPassesAOneWayDenialIfOnlyOneGatewayHasLostItsRecords(t *testing.T) {
-	for _, isLostAtSender := range []bool{false, true} {
-		m := newMeshWithLostRecords(t, t.TempDir(), "")
-		m.server.hasLostRecords.Store(isLostAtSender)
-		m.client.hasLostRecords.Store(!isLostAtSender)
+func TestNewFlowPassesAOneWayDenialUnlessBothGatewaysHaveLostTheirState(t *testing.T) {
+	for _, rebootedSite := range []mesh.SiteID{1, 3, 4} {
+		m := newTestMesh(t)
 		m.denyClient(m.client, m.server)
+		m.rebootSites(m.sites[rebootedSite])
 		m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
 		m.client.transferPackets(m.server, newPacket(udpTuple, 0))
 	}
 }
 
-func TestNewFlowPassesAOneWayDenialInANewMesh(t *testing.T) {
-	m := newRecordingMesh(t, t.TempDir())
+func TestServerWithAnEphemeralPortResumesNothingAfterAJointReboot(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.openConnection(m.server, highPortTuple)
+	m.rebootSites(m.client, m.server)
+	m.advanceTime(2 * idleTimeout)
 	m.denyClient(m.client, m.server)
-	m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
+	m.expectBothEndsToDeny(m.server, highPortTuple)
+}
+
+var pairTuple = ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:7000", "172.16.0.2:7000")
+
+func TestOtherGatewayOfAPairResumesNoDeniedFlow(t *testing.T) {
+	for _, hasClientRebooted := range []bool{false, true} {
+		m := newTestMesh(t)
+		backup := m.addSite(2)
+		m.client.decision.Path = mesh.Path{Site: 1}
+		m.client.openConnection(m.hub, pairTuple)
+		m.applyEdit(guestDenial)
+		if hasClientRebooted {
+			m.rebootSites(m.client)
+		}
+		m.hub.expectDenial(m.client, newPacket(pairTuple.Reverse(), 0))
+		for range 4 {
+			m.expectBothEndsToDeny(backup, pairTuple)
+			m.advanceTime(idleTimeout / 2)
+		}
+		m.advanceTime(2 * idleTimeout)
+		backup.injectPackets(newPacket(pairTuple.Reverse(), 0))
+		m.waitUntil("the packet of a new flow", func() bool { return m.client.ReadStatistics().Received.Packets > 0 })
+	}
 }

@@ -3,21 +3,23 @@ package forwarder
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
 var (
 	serverTuple  = ippackettest.NewTuple(policy.ProtocolTCP, "10.0.3.2:1000", "10.0.4.2:80")
 	serviceTuple = ippackettest.NewTuple(policy.ProtocolTCP, "10.0.3.2:1000", "172.16.0.2:80")
+	udpTuple     = ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:1000", "10.0.4.2:80")
 	secondPath   = mesh.Path{Site: 4, Local: 1, Remote: 1}
 	relayedPath  = mesh.Path{Site: 4, Relay: 1, RelayOut: 1, Remote: 1}
 )
@@ -43,7 +45,7 @@ func TestBothDirectionsFollowEveryMove(t *testing.T) {
 	m := newTestMesh(t)
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
 	for _, path := range []mesh.Path{secondPath, relayedPath} {
-		m.client.table.Move(m.now, m.client.table.FindByTuple(serverTuple), mesh.Decision{Path: path, Reason: mesh.ReasonPathFailed})
+		m.client.moveGroup(serverTuple, path, mesh.SecondPath{})
 		m.advanceTime(time.Second)
 		m.client.transferPackets(m.server, newPackets(serverTuple, maxSegmentCount)...)
 		m.server.transferPackets(m.client, newPackets(serverTuple.Reverse(), 5)...)
@@ -60,9 +62,7 @@ func TestPacketsWaitInOrderForTheDecision(t *testing.T) {
 	m.client.expectDrops(DropQueueFull, 3)
 	m.client.decision = mesh.Decision{Path: secondPath, Reason: mesh.ReasonWithinSLA}
 	m.server.expectPackets(packets[:maxHeldPacketCount]...)
-	if size := m.client.cache.quotas.usage[resourceHeldBytes].Load(); size != 0 {
-		t.Errorf("%d bytes are still held", size)
-	}
+	m.client.waitForRelease()
 }
 
 func TestRefusalIsReportedAndRetried(t *testing.T) {
@@ -74,38 +74,8 @@ func TestRefusalIsReportedAndRetried(t *testing.T) {
 	m.client.injectPackets(packet)
 	m.client.expectDrops(DropUnreachable, 3)
 	m.client.decision = mesh.Decision{Path: secondPath, Reason: mesh.ReasonWithinSLA}
-	m.advanceTime(sweepInterval)
+	m.advanceTime(time.Second)
 	m.client.transferPackets(m.server, packet)
-}
-
-func TestReplyBeforeBindingOpensNoFlow(t *testing.T) {
-	m := newTestMesh(t)
-	m.areBindingsDelayed, m.client.decision.Path = true, secondPath
-	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
-	m.advanceTime(2 * time.Second)
-	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagSYN))
-	m.client.expectCounters(secondPath, mesh.DataCounters{Sent: 1, Received: 1, Expected: 1})
-	if count := m.server.table.OwnedCount(); count != 0 {
-		t.Errorf("the server owns %d flows, expected 0", count)
-	}
-}
-
-func TestFlowOfAPIClientIsUsedAndLeftOpen(t *testing.T) {
-	m := newTestMesh(t)
-	m.client.decision.Path = secondPath
-	request := flow.Request{
-		Destination: mesh.Destination{Site: 4}, Policy: m.config.Policies.Default(),
-		Tuple: serverTuple, Rate: units.Mbit, Lease: flow.Lease{Client: m.client.table.AddClient()},
-	}
-	if _, err := m.client.table.Open(m.now, request); err != nil {
-		t.Fatal(err)
-	}
-	m.client.decision = mesh.Decision{Reason: mesh.ReasonUnreachable}
-	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
-	m.advanceTime(2 * idleTimeout)
-	if rate := m.client.table.UplinkRate(secondPath.Local); rate != units.Mbit {
-		t.Errorf("uplink rate %v, expected the client's %v", rate, units.Mbit)
-	}
 }
 
 func TestAddressesOutsideThePrefixesAreDropped(t *testing.T) {
@@ -115,19 +85,16 @@ func TestAddressesOutsideThePrefixesAreDropped(t *testing.T) {
 	packets := [][]byte{foreignSource, unknownDestination, {0x45}}
 	m.client.injectPackets(packets...)
 	// The server must not rely on the checks of the sending gateway.
-	output := m.client.newTransmitter(new(trafficCounter))
 	for _, packet := range packets {
-		output.sendPayload(datapath.Route{Path: relayedPath}, 0, packet)
+		m.sendFromClient(relayedPath, encodePayload(packet))
 	}
-	output.flush()
 	for _, site := range []*testSite{m.client, m.server} {
 		for _, cause := range []DropCause{DropForeignSource, DropNoRoute, DropMalformed} {
 			site.expectDrops(cause, 1)
 		}
 	}
 	// Nor does it relay, because it is not a relay.
-	output.sendPayload(datapath.Route{Path: mesh.Path{Site: 1, Relay: 4}}, 0, newPacket(serviceTuple, 0))
-	output.flush()
+	m.sendFromClient(mesh.Path{Site: 1, Relay: 4}, encodePayload(newPacket(serviceTuple, 0)))
 	m.server.expectDrops(DropNoRoute, 2)
 	m.client.transferPackets(m.server, newPacket(serverTuple, 0))
 }
@@ -137,8 +104,8 @@ func TestFragmentsAndICMPErrorsFollowTheirFlow(t *testing.T) {
 	first := ippackettest.MarkFragment(newPacket(serverTuple, 0, 1, 2, 3, 4), 7, 0)
 	m.client.transferPackets(m.server, first, ippackettest.MarkFragment(ippackettest.NewPacket(serverTuple, 0, make([]byte, 8)), 7, 24))
 	m.server.transferPackets(m.client, ippacket.NewUnreachableError(first))
-	if clientCount, serverCount := m.client.table.OwnedCount(), m.server.table.OwnedCount(); clientCount != 1 || serverCount != 0 {
-		t.Errorf("client owns %d flows and server %d, expected 1 and 0", clientCount, serverCount)
+	if clientCount, serverCount := m.client.countConnections(), m.server.countConnections(); clientCount != 1 || serverCount != 1 {
+		t.Errorf("the client has %d connections and the server %d, expected 1 each", clientCount, serverCount)
 	}
 }
 
@@ -164,13 +131,101 @@ func TestMSSIsClamped(t *testing.T) {
 	m.server.expectPackets(expected)
 }
 
-func TestFlowReportsItsRateAndExpiresWhenIdle(t *testing.T) {
+func TestRepliesFollowTheSiteThatSendsForAService(t *testing.T) {
+	m := newTestMesh(t)
+	tuple, gateways := serviceTuple.Reverse(), []*testSite{m.hub, m.addSite(2)}
+	for _, gateway := range append(gateways, gateways...) {
+		gateway.transferPackets(m.client, newPacket(tuple, 0))
+		m.advanceTime(2 * time.Second)
+		m.client.transferPackets(gateway, newPacket(tuple.Reverse(), 0))
+	}
+}
+
+func TestRepliesFollowTheHeaderBeforeAnyRecord(t *testing.T) {
+	m := newTestMesh(t)
+	m.areRecordsLost, m.client.decision.Path = true, secondPath
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
+	m.advanceTime(2 * time.Second)
+	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagSYN|ippacket.FlagACK))
+	m.client.expectCounters(secondPath, mesh.DataCounters{Sent: 1, Received: 1, Expected: 1})
+
+	m.client.moveGroup(serverTuple, relayedPath, mesh.SecondPath{})
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
+	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagACK))
+	m.client.expectCounters(relayedPath, mesh.DataCounters{Sent: 1, Received: 1, Expected: 1})
+	if count := m.server.countOwnedGroups(); count != 0 {
+		t.Errorf("the server owns %d groups, expected 0", count)
+	}
+}
+
+func TestNewFlowsJoinAnOpenGroupWithoutTheCore(t *testing.T) {
 	m := newTestMesh(t)
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
+	for port := range uint16(100) {
+		m.client.injectPackets(newPacket(replacePort(serverTuple, 2000+port), ippacket.FlagSYN))
+	}
+	if sentCount := m.client.ReadStatistics().Sent.Packets; sentCount != 101 || m.client.placementCount != 1 {
+		t.Errorf("%d packets were sent after %d placements, expected 101 after 1", sentCount, m.client.placementCount)
+	}
+}
+
+func TestPendingFlowIsClassifiedAgainAfterAnEdit(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.decision = mesh.Decision{Reason: mesh.ReasonPending}
+	packet := newPacket(serverTuple, ippacket.FlagSYN)
+	m.client.injectPackets(packet)
+	m.advanceTime(time.Second)
+	m.denyClient(m.client)
+	m.client.expectPackets(ippacket.NewProhibitedError(packet))
+}
+
+// openMember opens the flow of an API client on secondPath, under the policy "payment".
+func (m *testMesh) openMember(tuple policy.FiveTuple) *pathgroup.Member {
+	groups := m.client.PathGroups()
+	class := pathgroup.Class{Destination: mesh.Destination{Site: 4}, Policy: m.Config.Policies.ByName("payment").ID}
+	group, err := groups.OpenGroup(m.Now, class, pathgroup.Placement{Decision: newDecision(secondPath), Urgency: mesh.Urgent})
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	description := pathgroup.Member{ID: groups.AllocateMemberID(), Key: conntrack.NewKey(mesh.DefaultSegment, tuple), Rate: units.Mbit}
+	member, err := groups.AddMember(m.Now, group, description, mesh.Urgent)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.client.HandleGroupEvent(&pathgroup.Event{Kind: pathgroup.EventJoined, Group: group, Member: member})
+	m.advanceTime(time.Second)
+	return member
+}
+
+func TestPacketsTakeTheFlowOfAnAPIClient(t *testing.T) {
+	for _, isServerFirst := range []bool{false, true} {
+		m := newTestMesh(t)
+		member := m.openMember(udpTuple)
+		m.client.decision, m.server.decision = mesh.Decision{Reason: mesh.ReasonUnreachable}, mesh.Decision{Reason: mesh.ReasonUnreachable}
+		for range 2 { // The connection expires in between.
+			if isServerFirst {
+				m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
+			}
+			m.client.transferPackets(m.server, newPacket(udpTuple, 0))
+			if route := m.client.findRoute(udpTuple); route.Paths.Primary != secondPath || m.client.getPolicyName(udpTuple) != "payment" {
+				t.Errorf("the connection has the route %+v, expected that of the member", route)
+			}
+			m.advanceTime(2 * idleTimeout)
+		}
+		if member.Group() == nil {
+			t.Error("the member has ended with its connection")
+		}
+	}
+}
+
+func TestGroupMeasuresItsRateAndIdleStateExpires(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
 	m.advanceTime(idleTimeout - 5*time.Second)
-	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), 0, make([]byte, 960)...))
-	m.advanceTime(sweepInterval)
-	if rate := m.client.table.UplinkRate(0); rate != 8000 {
+	packet := newPacket(udpTuple.Reverse(), 0)
+	m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0, make([]byte, 1000-len(packet))...))
+	m.advanceTime(time.Second)
+	if rate := m.client.PathGroups().GetUplinkLoad(0).Rate; rate != 8000 {
 		t.Errorf("rate %v after 1,000 bytes in a second, expected 8kbit", rate)
 	}
 	for _, step := range []struct {
@@ -178,10 +233,34 @@ func TestFlowReportsItsRateAndExpiresWhenIdle(t *testing.T) {
 		expectedCount int
 	}{{idleTimeout - 5*time.Second, 1}, {10 * time.Second, 0}} {
 		m.advanceTime(step.duration)
-		for _, count := range []int{m.client.table.OwnedCount(), m.client.ReadStatistics().FlowCount, m.server.ReadStatistics().FlowCount} {
+		for _, count := range []int{m.client.countOwnedGroups(), m.client.ReadStatistics().FlowCount, m.server.ReadStatistics().FlowCount} {
 			if count != step.expectedCount {
-				t.Errorf("%d flows after a further %v, expected %d", count, step.duration, step.expectedCount)
+				t.Errorf("%d groups or connections after a further %v, expected %d", count, step.duration, step.expectedCount)
 			}
+		}
+	}
+}
+
+func TestFastFlowGetsAGroupWithoutASecondPathUntilItSlows(t *testing.T) {
+	for _, hasNeighbor := range []bool{false, true} {
+		m, neighbor := newTestMesh(t), replacePort(udpTuple, 81)
+		large := slices.Repeat([][]byte{newPacket(udpTuple, 0, make([]byte, 1000)...)}, 100)
+		for range 4 {
+			if hasNeighbor {
+				m.client.transferPackets(m.server, newPacket(neighbor, 0))
+			}
+			for range 3 {
+				m.client.transferPackets(m.server, large...)
+			}
+			m.advanceTime(time.Second)
+		}
+		group := m.client.PathGroups().FindGroup(m.Now, m.client.findRoute(udpTuple).Handle)
+		if group.Class().MayHaveSecondPath || group.Label != m.server.findRoute(udpTuple.Reverse()).Label ||
+			hasNeighbor && m.client.findRoute(neighbor).Handle == group.Handle {
+			t.Errorf("the flow has the group %+v, expected one of its own at both ends, without a second path", group)
+		}
+		if m.advanceTime(fastGroupTimeout + time.Second); !group.Class().MayHaveSecondPath {
+			t.Error("the idle flow may have no second path")
 		}
 	}
 }
@@ -189,16 +268,13 @@ func TestFlowReportsItsRateAndExpiresWhenIdle(t *testing.T) {
 func TestIdleConnectionKeepsItsServiceSiteUntilClosed(t *testing.T) {
 	m := newTestMesh(t)
 	m.client.decision.Path = mesh.Path{Site: 1}
-	for _, step := range []struct {
-		flags         ippacket.TCPFlags
-		expectedCount int
-	}{{ippacket.FlagSYN, 1}, {ippacket.FlagFIN, 0}} {
-		m.client.transferPackets(m.hub, newPacket(serviceTuple, step.flags))
-		m.hub.transferPackets(m.client, newPacket(serviceTuple.Reverse(), step.flags))
-		m.advanceTime(3 * idleTimeout)
-		if count := m.client.table.OwnedCount(); count != step.expectedCount {
-			t.Errorf("%d flows after TCP flags %#x, expected %d", count, step.flags, step.expectedCount)
-		}
+	m.client.openConnection(m.hub, serviceTuple)
+	m.preferSite2()
+	m.advanceTime(3 * idleTimeout)
+	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagFIN))
+	m.hub.transferPackets(m.client, newPacket(serviceTuple.Reverse(), ippacket.FlagFIN))
+	if m.advanceTime(idleTimeout); m.client.countConnections() != 0 {
+		t.Error("the closed connection remains")
 	}
 }
 
@@ -206,19 +282,7 @@ func TestServerResumesConnectionUnderItsPolicy(t *testing.T) {
 	m := newTestMesh(t)
 	tuple := replacePort(serverTuple, paymentPort).Reverse()
 	m.server.transferPackets(m.client, newPacket(tuple, 0))
-	if selected := m.server.table.FindByTuple(tuple).Group().Policy.Name; selected != "payment" {
-		t.Errorf("policy %q, expected payment", selected)
-	}
-}
-
-func TestRepliesFollowTheSiteThatSendsForAService(t *testing.T) {
-	m := newTestMesh(t)
-	tuple, gateways := serviceTuple.Reverse(), []*testSite{m.hub, m.addSite(2)}
-	m.advanceTime(2 * time.Minute)
-	for _, gateway := range append(gateways, gateways...) {
-		gateway.decision = m.server.decision
-		gateway.transferPackets(m.client, newPacket(tuple, 0))
-		m.advanceTime(2 * sweepInterval)
-		m.client.transferPackets(gateway, newPacket(tuple.Reverse(), 0))
+	if name := m.server.getPolicyName(tuple); name != "payment" {
+		t.Errorf("policy %q, expected payment", name)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // batchRecorder is a Device that records the number of packets in each write.
@@ -32,9 +31,9 @@ func (d *batchRecorder) Write(buffers [][]byte, _ int) (int, error) {
 
 func TestRefusedCoalescingIsCountedAndNotRepeated(t *testing.T) {
 	device := &batchRecorder{refusesBatches: true}
-	f := &Forwarder{options: Options{Device: device, Logger: slog.New(slog.DiscardHandler)}}
-	f.writeDevice(make([][]byte, 3))
-	f.writeDevice(make([][]byte, 2))
+	f := &Forwarder{options: Options{Logger: slog.New(slog.DiscardHandler)}}
+	f.writeDevice(&lan{device: device}, make([][]byte, 3))
+	f.writeDevice(&lan{device: device}, make([][]byte, 2))
 	if dropCount := f.counters.drops[DropOutputError].Load(); dropCount != 3 || !slices.Equal(device.batchSizes, []int{1, 1}) {
 		t.Errorf("%d drops and writes of %v packets, expected 3 drops and two single packets", dropCount, device.batchSizes)
 	}
@@ -46,14 +45,15 @@ func TestTunnelPacketsAreNotCoalesced(t *testing.T) {
 	sealer.SetRoute(0, datapath.Route{Path: directPath})
 	for destination, expected := range map[string][]int{"10.0.4.2:4789": {1, 1}, "10.0.4.2:443": {2}} {
 		device := new(batchRecorder)
-		f := &Forwarder{options: Options{Site: 4, Device: device, Wake: func() {}}, cache: newFlowCache(testMaxFlows)}
-		f.config.Store(rib.NewStaticTable(m.config))
+		f := &Forwarder{options: Options{Site: 4, Wake: func() {}}, defaultLAN: lan{device: device}}
+		f.routes.Store(m.server.routes)
+		f.connections.Store(m.server.Connections())
 		f.isLANOpen.Store(true)
-		worker := &ingress{Forwarder: f, opener: m.server.options.Codec.NewOpener()}
+		worker := &ingress{Forwarder: f, coreTime: m.Now, opener: m.server.options.Codec.NewOpener()}
 		worker.buffers = [][]byte{make([]byte, DefaultMTU), make([]byte, DefaultMTU)}
 		tuple := ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:1000", destination)
 		for range 2 {
-			worker.receiveDatagram(0, sealer.Seal(nil, newPacket(tuple, 0)))
+			worker.receiveDatagram(0, sealer.Seal(nil, encodePayload(newPacket(tuple, 0))))
 		}
 		worker.flushPackets()
 		if !slices.Equal(device.batchSizes, expected) {

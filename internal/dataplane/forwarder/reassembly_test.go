@@ -91,16 +91,11 @@ func FuzzParsePayload(f *testing.F) {
 	f.Add(splitPacket(1, make([]byte, 30), 25)[0], splitPacket(1, make([]byte, 30), 25)[1])
 	f.Add(appendQuery(nil, 1), appendAnswer(nil, 1, 1400))
 	f.Add(appendRateProbe(nil, 1), appendRateAnswer(nil, scheduler.Answer{SendTime: 1, ArrivalTime: 2, ExpectedCount: 4, ReceivedCount: 3}))
-	f.Add(appendDuplicated(nil, duplicateHeader{sequence: 1}, nil), appendDuplicated(nil, duplicateHeader{isCopy: true}, []byte{0x45}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var joiner reassembler
 		for _, payload := range [][]byte{first, second} {
 			if packet, _ := joiner.addFragment(1, secondPath, payload); len(packet) > len(first)+len(second) {
 				t.Errorf("packet of %d bytes from fragments of %d and %d", len(packet), len(first), len(second))
-			}
-			header, ok := parseDuplicateHeader(payload)
-			if ok && !bytes.Equal(appendDuplicated(nil, header, trimDuplicateHeader(payload)), payload) {
-				t.Errorf("duplicated packet %x does not encode to itself", payload)
 			}
 			checkProbeEncoding(t, payload)
 		}
@@ -113,9 +108,6 @@ func checkProbeEncoding(t *testing.T, payload []byte) {
 	}
 	if roundID, size, ok := parseAnswer(payload); ok && !bytes.Equal(appendAnswer(nil, roundID, size), payload) {
 		t.Errorf("answer %x does not encode to itself", payload)
-	}
-	if probe, ok := parseOriginProbe(payload); ok && !bytes.Equal(encodeOriginProbe(probe), payload) {
-		t.Errorf("origin probe %x does not encode to itself", payload)
 	}
 	if dscps, ok := parseMarkQuery(payload); ok && !bytes.Equal(appendMarkQuery(nil, dscps), payload) {
 		t.Errorf("mark query %x does not encode to itself", payload)

@@ -3,11 +3,11 @@ package forwarder
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 func newNumberedSegment(tuple policy.FiveTuple, flags ippacket.TCPFlags, sequence, acknowledgment uint32, data ...byte) []byte {
@@ -24,14 +24,12 @@ func TestOnlyAResetInSequenceEndsAConnection(t *testing.T) {
 		m.client.transferPackets(m.hub, newNumberedSegment(serviceTuple, ippacket.FlagSYN, 100, 0))
 		m.hub.transferPackets(m.client, newNumberedSegment(serviceTuple.Reverse(), ippacket.FlagSYN|ippacket.FlagACK, 500, 101))
 		m.client.transferPackets(m.hub, newNumberedSegment(serviceTuple, ippacket.FlagACK, 101, 501, 1, 2, 3))
-		m.advanceTime(2 * sweepInterval)
+		m.advanceTime(2 * time.Second)
 		m.client.transferPackets(m.hub, newNumberedSegment(serviceTuple, ippacket.FlagRST, sequence, 0))
 		m.advanceTime(2 * idleTimeout)
-		for s, tuple := range map[*testSite]policy.FiveTuple{m.client: serviceTuple, m.hub: serviceTuple.Reverse()} {
-			hasFlow, hasRecord := s.table.FindByTuple(tuple) != nil, s.connections.findInitiator(flow.NewTupleKey(tuple)) != 0
-			if hasFlow == isEndExpected || hasRecord == isEndExpected {
-				t.Errorf("after a reset with sequence %d, site %d has the flow: %v, and the initiator: %v; expected %v",
-					sequence, s.options.Site, hasFlow, hasRecord, !isEndExpected)
+		for _, s := range []*testSite{m.client, m.hub} {
+			if hasEnded := s.countConnections() == 0; hasEnded != isEndExpected {
+				t.Errorf("after a reset with sequence %d, the connection has ended at site %d: %t", sequence, s.options.Site, hasEnded)
 			}
 		}
 	}

@@ -5,45 +5,45 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 func TestSuspendedFlowCarriesNoPacketInEitherDirection(t *testing.T) {
 	m := newTestMesh(t)
 	request, reply := newPacket(serverTuple, 0), newPacket(serverTuple.Reverse(), 0)
-	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
-	info := m.client.table.FindByTuple(serverTuple).Info()
-	edit := "update policy " + m.config.Policies.ByID(info.Policy).Name + " transports="
-	m.activateVersion(configtest.ApplyText(t, m.config, edit+"[cellular]"), m.client)
+	m.client.openConnection(m.server, serverTuple)
+	label := m.client.findRoute(serverTuple).Label
+	edit := "update policy " + m.client.getPolicyName(serverTuple) + " transports="
+	m.activateVersion(configtest.ApplyText(t, m.Config, edit+"[cellular]"), m.client)
 	m.advanceTime(mesh.MinDwellTime + 2*time.Second)
-	m.advanceTime(2 * idleTimeout) // The owner cannot see whether the server sends.
-	m.client.injectPackets(request)
-	m.client.expectDrops(DropUnreachable, 1)
-	m.server.injectPackets(reply)
-	m.server.expectDrops(DropUnreachable, 1)
+	for count := range uint64(4) {
+		m.client.injectPackets(request)
+		m.client.expectDrops(DropUnreachable, 1+count)
+		m.server.injectPackets(reply)
+		m.server.expectDrops(DropUnreachable, 1+count)
+		m.advanceTime(idleTimeout / 2)
+	}
 
-	m.activateVersion(configtest.ApplyText(t, m.client.version, edit+"[private,broadband]"), m.client)
+	m.activateVersion(configtest.ApplyText(t, m.client.routes.Config, edit+"[private,broadband]"), m.client)
 	m.advanceTime(2 * time.Second)
 	m.client.transferPackets(m.server, request)
 	m.server.transferPackets(m.client, reply)
-	if id := m.client.table.FindByTuple(serverTuple).Info().ID; id != info.ID {
-		t.Errorf("the tuple has flow %d, expected %d", id, info.ID)
+	if current := m.client.findRoute(serverTuple).Label; current != label {
+		t.Errorf("the connection has the group %d, expected %d", current, label)
 	}
 }
 
 func TestResponderOfARefusedFlowNeverBecomesItsInitiator(t *testing.T) {
-	m := newRecordingMesh(t, t.TempDir())
-	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
-	m.waitUntil("the record", func() bool { return m.server.control.initiators.file.writtenCount.Load() > 0 })
-	m = m.crashAndRestart(m.server)
+	m := newTestMesh(t)
+	m.sendFromClient(directPath, encodePayload(newPacket(udpTuple, 0))) // The replies need a group of the server.
+	m.server.expectPackets(newPacket(udpTuple, 0))
+	m.restartSites(m.server)
 	m.server.decision = mesh.Decision{Reason: mesh.ReasonUnreachable}
-	for round := range 3 * idleTimeout / bindingTimeout {
+	for count := range uint64(9) {
 		m.server.injectPackets(newPacket(udpTuple.Reverse(), 0))
-		m.advanceCores()
-		if initiator := m.server.cache.findEntry(udpTuple.Reverse()).initiator; initiator != 3 {
-			t.Fatalf("after %v the initiator is %d, expected 3", round*bindingTimeout, initiator)
-		}
-		m.advanceTime(bindingTimeout)
+		m.server.expectDrops(DropUnreachable, 1+count)
+		m.advanceTime(idleTimeout / 3)
 	}
+	m.applyEdit(guestDenial)
+	m.expectBothEndsToDeny(m.server, udpTuple)
 }

@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 func TestRateLimitHoldsOnlyItsPriorityUntilItEnds(t *testing.T) {
@@ -28,7 +28,8 @@ func TestRateLimitHoldsOnlyItsPriorityUntilItEnds(t *testing.T) {
 	time.Sleep(20 * time.Millisecond) // for the third packet, if it were sent
 	m.client.transferPackets(m.server, payment)
 
-	overhead := datapath.GetOverhead(path) + mesh.IPv4HeadersSize + ethernetHeaderSize
+	const cookieSize = 8 // No reply has acknowledged it.
+	overhead := wire.FlowHeaderSize + cookieSize + datapath.GetOverhead(path) + mesh.IPv4HeadersSize + ethernetHeaderSize
 	expectedBytes := initialBytes
 	expectedBytes[0] += uint64(len(payment) + overhead)
 	expectedBytes[policy.DefaultPriority] += uint64(2 * (len(bulk) + overhead))
@@ -49,8 +50,8 @@ func TestLongQueueLeavesInOrder(t *testing.T) {
 	for part := range slices.Chunk(packets, minParallelPacketCount) {
 		var batch []*scheduler.Packet
 		for _, packet := range part {
-			label := flowLabel{priority: policy.DefaultPriority}.newPacketLabel(directPath, packet)
-			batch = append(batch, &scheduler.Packet{Label: label, Payload: bytes.Clone(packet)})
+			label := scheduler.Label{Route: datapath.Route{Path: directPath, Priority: policy.DefaultPriority}, HeaderSize: wire.FlowHeaderSize}
+			batch = append(batch, &scheduler.Packet{Label: label, Payload: encodePayload(packet)})
 		}
 		if batch = pool.delegatePackets(batch); len(batch) == minParallelPacketCount {
 			t.Fatal("the large batch was not delegated")
