@@ -32,6 +32,10 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", errors.Join(err, device.Close()))
 	}
+	connections, err := d.openConnectionMemory()
+	if err != nil {
+		return fmt.Errorf("forwarder: %w", errors.Join(err, device.Close()))
+	}
 	codec := datapath.NewCodec(d.site)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
@@ -43,7 +47,9 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	d.portOptions.SelectTrafficClass, d.portOptions.DeferTransfer = dataPlane.SelectControlClass, dataPlane.DeferTransfer
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
-	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
+	d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+		dataPlane.Attach(now, g.Flows(), g.Shards(), connections)
+		g.Flows().SetForwarder(dataPlane)
 		g.Transport().SetPeerObserver(func(site mesh.SiteID, state *transport.PeerState) {
 			codec.SetPeerState(site, state)
 			observePeer(site, state)
@@ -52,6 +58,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		g.SetAcceptsCopies(true)
 	})
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
+		dataPlane.Advance(now, g.RouteTable(), isCatchingUp(g))
 		for _, site := range codec.TakeRekeyRequests() {
 			g.Transport().RequestRekey(now, site)
 		}

@@ -1,7 +1,6 @@
 package conntrack
 
 import (
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -30,22 +29,6 @@ func (t *Table) assignGroup(c *connection, route *pathgroup.Route) {
 	if t.options.Groups.FindRoute(c.group) == nil {
 		c.group, c.remoteSite = route.Handle, route.Site()
 	}
-}
-
-// FindGroup returns the group of the connection with key, which may have ended, or 0.
-func (t *Table) FindGroup(key mesh.ConnectionKey) (group pathgroup.Handle) {
-	t.visitConnection(&key, func(_ *shard, c *connection) { group = c.group })
-	return group
-}
-
-// FindPolicy returns the Result.Policy of the connection with key.
-func (t *Table) FindPolicy(key mesh.ConnectionKey) (_ policy.ID, isKnown bool) {
-	var result Result
-	isKnown = t.visitConnection(&key, func(_ *shard, c *connection) {
-		result.Policy, result.Route = c.policy, t.options.Groups.FindRoute(c.group)
-	})
-	result.adoptGroupPolicy()
-	return result.Policy, isKnown
 }
 
 // ApplySplit takes a pathgroup.EventSplit, at either end. It ignores a connection in another group than the parent, which is a later

@@ -74,6 +74,8 @@ type Result struct {
 	Rate   units.Rate       // RequestSplit only
 	// IsRefusal marks a VerdictDeny of a flow that has never passed a packet. Otherwise an edit has cut the flow off.
 	IsRefusal bool
+	// IsCutOff marks the first VerdictDeny of such a flow, and IsPlaced the packet with which a flow joins an open group.
+	IsCutOff, IsPlaced bool
 }
 
 // TrackOutbound judges a packet from the LAN. With VerdictForward it fills the connection's fields of header, and the caller
@@ -232,8 +234,9 @@ func (c *connection) getDenialVerdict() Verdict {
 
 // admitPacket reports whether a packet of c may pass. It sets all of result but Class.
 func (t *Table) admitPacket(packet *Packet, c *connection, result *Result) bool {
-	if c.version != uint32(packet.Routes.Version) {
+	if wasDenied := c.hasFlags(flagDenied); c.version != uint32(packet.Routes.Version) {
 		t.judgeConnection(packet.Routes, c, packet.Header.DSCP)
+		result.IsCutOff = !wasDenied && c.hasFlags(flagDenied) && c.flags&flagsAnswered != 0
 	}
 	result.Policy, result.Route = c.policy, t.options.Groups.FindRoute(c.group)
 	if second := toSecond(packet.Time); second > c.lastSecond {
@@ -326,7 +329,8 @@ func (t *Table) findOpenGroup(packet *Packet, c *connection, result *Result) boo
 	if result.Route = t.options.Groups.JoinGroup(packet.Time, class, packet.Routes.Version); result.Route == nil {
 		result.Request, result.Class = RequestPlacement, class
 	}
-	return result.Route != nil
+	result.IsPlaced = result.Route != nil
+	return result.IsPlaced
 }
 
 // followHeader applies what the header of an inbound packet says about c and its group.

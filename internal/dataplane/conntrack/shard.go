@@ -17,6 +17,7 @@ const (
 	// A fixed number of chains would not do: evictions at a steady rate empty some ranges of the index.
 	evictionCandidateCount = 8
 	maxEvictionChainCount  = 256
+	minChainCount          = 4
 )
 
 // shard indexes and expires the connections whose keys hash to it.
@@ -24,10 +25,14 @@ const (
 // A packet only sets lastSecond, and touches no timer unless it shortens the timeout. The wheel visits a
 // connection when it could first have expired, and either ends it or schedules the next visit.
 type shard struct {
-	mutex          sync.Mutex
-	table          *Table
-	index          int
-	chains         []uint32 // the first slot for each value of the low bits of the hash
+	mutex sync.Mutex
+	table *Table
+	index int
+	// chains holds the first slot for each value of the high bits of the hash. It grows and shrinks with count, so that a scan
+	// costs no more than the connections that exist, and the order of the hashes stays the same.
+	chains         []uint32
+	chainShift     int
+	count          int
 	freeSlot       uint32
 	evictionCursor uint32
 	wheelSecond    uint32 // the last that expireConnections has processed
@@ -37,12 +42,25 @@ type shard struct {
 	_              cpu.CacheLinePad
 }
 
-func (s *shard) initialize(table *Table, index, capacity int, second uint32) {
+func (s *shard) initialize(table *Table, index, expectedCount int, second uint32) {
 	s.table, s.index, s.wheelSecond = table, index, second
-	s.chains = make([]uint32, 1<<bits.Len(uint(capacity*3/4)))
+	s.resizeIndex(expectedCount)
 }
 
-func (s *shard) getChain(hash uint32) *uint32 { return &s.chains[int(hash)&(len(s.chains)-1)] }
+// resizeIndex makes the index fit count connections.
+func (s *shard) resizeIndex(count int) {
+	previous, bitCount := s.chains, bits.Len(uint(max(count, minChainCount)-1))
+	s.chains, s.chainShift = make([]uint32, 1<<bitCount), 32-bitCount
+	for _, slot := range previous {
+		for slot != 0 {
+			_, l := s.table.slots.getSlot(slot)
+			chain := s.getChain(l.hash)
+			slot, l.next, *chain = l.next, *chain, slot
+		}
+	}
+}
+
+func (s *shard) getChain(hash uint32) *uint32 { return &s.chains[hash>>s.chainShift] }
 
 // findConnection returns nil and 0 if there is none.
 func (s *shard) findConnection(key *mesh.ConnectionKey, hash uint32) (*connection, uint32) {
@@ -80,6 +98,9 @@ func (s *shard) addConnection(added *connection, hash uint32) (*connection, uint
 
 // linkSlot adds a slot with its hash and timerSecond to the index and the wheel.
 func (s *shard) linkSlot(slot uint32, l *link) {
+	if s.count++; s.count > len(s.chains) {
+		s.resizeIndex(s.count)
+	}
 	chain := s.getChain(l.hash)
 	l.next, *chain = *chain, slot
 	s.linkTimer(slot, l)
@@ -93,7 +114,7 @@ func (s *shard) removeConnection(slot uint32) {
 		_, other := s.table.slots.getSlot(*reference)
 		reference = &other.next
 	}
-	*reference = l.next
+	*reference, s.count = l.next, s.count-1
 	s.table.quotas.addConnection(c, -1)
 	c.checksum, *l, s.freeSlot = 0, link{next: s.freeSlot}, slot
 }
@@ -164,6 +185,9 @@ func (s *shard) expireConnections(second uint32) {
 			}
 		}
 	}
+	if len(s.chains) > 8*max(s.count, minChainCount) {
+		s.resizeIndex(2 * s.count)
+	}
 }
 
 // evictConnection removes the least recently active of a few evictable connections of the sites that hold at least minSiteCount.
@@ -172,7 +196,7 @@ func (s *shard) evictConnection(minSiteCount int32) (isEvicted bool) {
 	oldestSecond := uint32(neverSecond)
 	for chainCount, candidateCount := 0, 0; chainCount < maxEvictionChainCount && candidateCount < evictionCandidateCount; chainCount++ {
 		s.evictionCursor++
-		for slot := *s.getChain(s.evictionCursor); slot != 0; {
+		for slot := s.chains[int(s.evictionCursor)%len(s.chains)]; slot != 0; {
 			c, l := s.table.slots.getSlot(slot)
 			if c.isEvictable() && s.table.quotas.getSiteCounter(c.originSite).Load() >= minSiteCount {
 				if candidateCount++; c.lastSecond < oldestSecond {

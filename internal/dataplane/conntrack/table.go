@@ -48,7 +48,7 @@ type Options struct {
 	Groups *pathgroup.Directory
 	// Memory holds the connections. It must be as old as the memory of Groups, because they refer to its handles.
 	Memory mesh.RuntimeMemory
-	// Capacity limits the number of connections. Only those that exist take memory, apart from an index of about 4 bytes each.
+	// Capacity limits the number of connections. Only those that exist take memory.
 	Capacity int
 	// CookieKey is a secret that outlasts a reboot. The gateways of a cluster share it.
 	CookieKey []byte
@@ -82,7 +82,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	t.slots.initialize(options.Memory, ComputeMaxBlockCount(options.Capacity))
 	t.shards = make([]shard, min(1<<bits.Len(uint(options.Capacity/(2*minShardCapacity))), maxShardCount))
 	for index := range t.shards {
-		t.shards[index].initialize(t, index, options.Capacity/len(t.shards), toSecond(now))
+		t.shards[index].initialize(t, index, t.slots.blockCount*slotsPerBlock/len(t.shards), toSecond(now))
 	}
 	t.startSecond.Store(toSecond(now))
 	if hasTornSlot := t.restoreSlots(); hasTornSlot || options.HasLostState || t.slots.getHeader().hasLostState {

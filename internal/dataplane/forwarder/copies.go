@@ -139,7 +139,7 @@ func (f *Forwarder) reviewCopies(now mesh.Time) {
 
 // ReadFlowCopies returns the counters of the flow with tuple, which are zero if there is none. It is safe for concurrent use.
 func (f *Forwarder) ReadFlowCopies(tuple flow.TupleKey) mesh.CopyCounters {
-	key := conntrack.NewKey(mesh.DefaultSegment, tuple.FiveTuple())
+	key := mesh.ConnectionKey(tuple)
 	shard := f.copies.lockShard(hashKey(&key))
 	defer shard.mutex.Unlock()
 	if copies := shard.flows[key]; copies != nil {

@@ -37,7 +37,8 @@ type ServiceHealth interface {
 type coreState struct {
 	FlowTable
 	ServiceHealth
-	probes *transmitter
+	probes  *transmitter
+	scanned []conntrack.Info
 
 	pendingByClass map[pathgroup.Class][]request // oldest first
 	heldByQuery    map[mesh.ConnectionKey]*heldFlow

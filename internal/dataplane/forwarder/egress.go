@@ -178,12 +178,14 @@ func hasRemoteRoute(routes *rib.Table, localSite mesh.SiteID, address netip.Addr
 // whether packet is one. A router's address is often outside the site's prefixes, and path MTU discovery needs its errors.
 func (w *egress) replaceRouterAddress(header *ippacket.Header, packet []byte) bool {
 	quoted, isError := header.ParseQuotedTuple(packet)
-	if !isError || !w.routes.OwnsAddress(w.options.Site, quoted.Destination.Addr()) ||
-		w.Connections().FindGroup(conntrack.NewKey(w.lan.segment, quoted.Reverse())) == 0 {
+	if !isError || !w.routes.OwnsAddress(w.options.Site, quoted.Destination.Addr()) {
 		return false
 	}
-	header.ReplaceErrorSource(packet, quoted.Destination.Addr())
-	return true
+	_, isKnown := w.Connections().FindConnection(conntrack.NewKey(w.lan.segment, quoted.Reverse()))
+	if isKnown {
+		header.ReplaceErrorSource(packet, quoted.Destination.Addr())
+	}
+	return isKnown
 }
 
 func (w *egress) selectBacklog(priority uint8) *backlog {

@@ -311,12 +311,13 @@ func (s *testSite) getHeldSize() int {
 
 // findRoute returns the route of the connection on which the local host sends tuple, or nil.
 func (s *testSite) findRoute(tuple policy.FiveTuple) *pathgroup.Route {
-	return s.PathGroups().Directory().FindRoute(s.Connections().FindGroup(conntrack.NewKey(mesh.DefaultSegment, tuple)))
+	info, _ := s.Connections().FindConnection(conntrack.NewKey(mesh.DefaultSegment, tuple))
+	return info.Route
 }
 
 func (s *testSite) getPolicyName(tuple policy.FiveTuple) string {
-	id, _ := s.Connections().FindPolicy(conntrack.NewKey(mesh.DefaultSegment, tuple))
-	return s.routes.Policies.ByID(id).Name
+	info, _ := s.Connections().FindConnection(conntrack.NewKey(mesh.DefaultSegment, tuple))
+	return s.routes.Policies.ByID(info.Policy).Name
 }
 
 func (s *testSite) countOwnedGroups() (count int) {

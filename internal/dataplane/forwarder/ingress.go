@@ -237,8 +237,8 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 
 // isCriticalDuplicate reports whether a packet that is discarded as a duplicate belongs to a critical flow. It is a sample of that class.
 func (w *ingress) isCriticalDuplicate(routes *rib.Table, header *ippacket.Header, segment mesh.SegmentID) bool {
-	policyID, isKnown := w.Connections().FindPolicy(conntrack.NewKey(segment, header.Tuple.Reverse()))
-	return isKnown && getPriority(routes, policyID) <= policy.LowestCriticalPriority
+	info, isKnown := w.Connections().FindConnection(conntrack.NewKey(segment, header.Tuple.Reverse()))
+	return isKnown && getPriority(routes, info.Policy) <= policy.LowestCriticalPriority
 }
 
 // checkAddresses reports whether a site may send a packet to the local site, and otherwise counts a drop.

@@ -82,14 +82,11 @@ func (f *Forwarder) handleExceptions(packet *conntrack.Packet, result *conntrack
 }
 
 func (f *Forwarder) reportDenial(packet *conntrack.Packet, result *conntrack.Result, sender mesh.SiteID) {
-	tuple := packet.Header.Tuple
 	if sender == 0 {
 		f.writeError(packet, ippacket.NewProhibitedError)
-	} else {
-		tuple = tuple.Reverse()
 	}
 	event := flow.Event{Kind: flow.EventOpened, Time: packet.Time, Info: flow.Info{
-		Tuple: flow.NewTupleKey(tuple), Inbound: sender != 0, Policy: result.Policy,
+		Tuple: flow.TupleKey(result.Key), Inbound: sender != 0, Policy: result.Policy,
 		Decision: flow.Decision{Decision: mesh.Decision{Reason: mesh.ReasonDenied}},
 	}}
 	select {

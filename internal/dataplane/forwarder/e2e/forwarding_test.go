@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 )
 
 // serveText answers HTTP requests to every address of host with text.
@@ -77,7 +80,7 @@ func TestLargePackets(t *testing.T) {
 	m := startMesh(t)
 	for _, address := range []string{serverIPv4, serverIPv6} {
 		output := m.client.host.runScript("! ping -n -c 1 -W 10 -M do -s 1400 %s", address)
-		if !strings.Contains(strings.ReplaceAll(output, " ", ""), "mtu=1380") {
+		if !strings.Contains(strings.ReplaceAll(output, " ", ""), fmt.Sprint("mtu=", forwarder.DefaultMTU)) {
 			t.Errorf("ping of 1,400 bytes did not report the MTU:\n%s", output)
 		}
 		// The server learns the MTU from its first reply.

@@ -8,12 +8,14 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 )
 
 // The largest UDP payloads that fit the forwarder's default MTU.
 const (
-	fullIPv4PayloadSize = 1380 - 28
-	fullIPv6PayloadSize = 1380 - 48
+	fullIPv4PayloadSize = forwarder.DefaultMTU - 28
+	fullIPv6PayloadSize = forwarder.DefaultMTU - 48
 	echoPort            = 7000
 )
 

@@ -1,0 +1,46 @@
+package forwarder
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// minSilence exceeds the pauses of a call, and TCP's first retransmission timeouts.
+const minSilence = 5 * time.Second
+
+var _ flow.Forwarder = (*Forwarder)(nil)
+
+// ScanConnections implements flow.Forwarder.
+func (f *Forwarder) ScanConnections(cursor int, visit func(flow.Connection)) (nextCursor int) {
+	now := f.readTime()
+	f.core.scanned, nextCursor = f.Connections().ScanConnections(cursor, f.core.scanned[:0])
+	for index := range f.core.scanned {
+		visit(describeConnection(now, &f.core.scanned[index]))
+	}
+	return nextCursor
+}
+
+// FindConnection implements flow.Forwarder.
+func (f *Forwarder) FindConnection(key mesh.ConnectionKey) (flow.Connection, bool) {
+	info, exists := f.Connections().FindConnection(key)
+	return describeConnection(f.readTime(), &info), exists
+}
+
+// describeConnection gives a denied connection no route, because none of its packets takes one.
+func describeConnection(now mesh.Time, info *conntrack.Info) flow.Connection {
+	described := flow.Connection{Key: info.Key, Initiator: info.Initiator}
+	if !info.IsDenied {
+		described.Route = info.Route
+	}
+	// ActivityTime is up to a second before the last packet.
+	switch silence := now.Sub(info.ActivityTime) - time.Second; {
+	case info.HasEnded && silence > 0:
+		described.Activity = flow.ActivityFinished
+	case silence >= minSilence:
+		described.Activity = flow.ActivitySilent
+	}
+	return described
+}
