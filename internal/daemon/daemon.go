@@ -23,6 +23,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/server/apiserver"
@@ -66,6 +67,7 @@ type daemon struct {
 	site        mesh.SiteID
 	storage     *monitoredDisk
 	groupMemory *mappedfile.File
+	legacyFiles *legacy.Files // nil unless the previous process was one of release 0.3
 	loop        *loop.Loop
 	shardLoops  []*loop.ShardLoop // empty if the core runs its shard inline
 	ports       *uplink.Ports
@@ -94,7 +96,7 @@ func Run(ctx context.Context, options Options) error {
 		d.tuneHeap()
 	}
 	for _, start := range []func() error{
-		d.loadIdentity, d.openStorage, d.openGroupMemory,
+		d.loadIdentity, d.openStorage, d.findLegacyFiles, d.openGroupMemory,
 		d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
 		d.bindUplinks, d.manageServices, d.importRoutes, d.monitorReadiness, d.startServers,
 	} {

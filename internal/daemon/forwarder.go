@@ -9,9 +9,11 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/server/exporter"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/transport"
 )
 
@@ -36,10 +38,11 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", errors.Join(err, device.Close()))
 	}
-	codec := datapath.NewCodec(d.site)
+	connections.HasLostState = connections.HasLostState && !d.legacyFiles.HasAllConnections()
+	codec, adapter := datapath.NewCodec(d.site), legacy.NewPacketAdapter(clock.Read, d.loop.Wake)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial,
+		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial, Adapter: adapter,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
@@ -49,8 +52,11 @@ func (d *daemon) startForwarder(settingsPath string) error {
 
 	d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
 		dataPlane.Attach(now, g.Flows(), g.Shards(), connections)
+		d.importLegacyConnections(now, dataPlane.Connections())
 		g.Flows().SetForwarder(dataPlane)
+		g.LegacyAdapter().SetForwarder(adapter, dataPlane)
 		g.Transport().SetPeerObserver(func(site mesh.SiteID, state *transport.PeerState) {
+			adapter.SetPeerState(site, state)
 			codec.SetPeerState(site, state)
 			observePeer(site, state)
 		})

@@ -68,9 +68,9 @@ func (f *Files) listPaths() (paths []string) {
 	return paths
 }
 
-// HasAllConnections reports whether the machine has not rebooted since that process, so that the files lack no connection.
+// HasAllConnections reports whether the machine has not rebooted since that process, so that the files lack no connection. f may be nil.
 func (f *Files) HasAllConnections() bool {
-	return fileExists(filepath.Join(f.runtimeDirectory, initiatorFileName))
+	return f != nil && fileExists(filepath.Join(f.runtimeDirectory, initiatorFileName))
 }
 
 // ImportConnections adds the connections to the table of site, and returns their number. After an error it adds those that it has read.
