@@ -85,7 +85,7 @@ func canDerive(request *pathmeshv1.PlanEditRequest, operation config.Operation) 
 	switch operation.Kind {
 	case config.KindPolicy:
 		return true
-	case config.KindSegment, config.KindService:
+	case config.KindSegment, config.KindService, config.KindSettings:
 		return restoresInventory
 	case config.KindSite:
 		isKey := func(change fields.Field) bool { return strings.EqualFold(change.Path, "public_key") }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
@@ -35,10 +35,10 @@ func addSettingsFlags(command *cobra.Command) *settingsFlags {
 }
 
 func (f *settingsFlags) checkRanges() error {
-	if err := settings.CheckTickInterval(f.tickInterval); err != nil {
+	if err := config.CheckTickInterval(f.tickInterval); err != nil {
 		return fmt.Errorf("--tick: %w", err)
 	}
-	if err := settings.CheckIdleProbeInterval(f.idleProbeInterval); err != nil && f.idleProbeInterval != 0 {
+	if err := config.CheckIdleProbeInterval(f.idleProbeInterval); err != nil && f.idleProbeInterval != 0 {
 		return fmt.Errorf("--idle-probe-interval: %w", err)
 	}
 	return nil

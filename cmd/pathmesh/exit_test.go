@@ -24,8 +24,15 @@ import (
 // stop returns an error unless the process ran until then and ended in order.
 func startGatewayProcess(t *testing.T, setup string, logOutput *os.File) (_ *daemontest.Gateway, stop func() error) {
 	gateway := daemontest.NewMesh(t, 5)[0]
+	return gateway, startProcess(t, gateway, "{"+pathSettings+", http_listen: off}", setup, logOutput)
+}
+
+// pathSettings are the fields of a settings file in the directory of a daemontest.Gateway.
+const pathSettings = "genesis_file: genesis, data_directory: data, runtime_directory: run, api_socket: api.sock"
+
+// startProcess is startGatewayProcess for a given gateway and settings file.
+func startProcess(t *testing.T, gateway *daemontest.Gateway, settings, setup string, logOutput *os.File) (stop func() error) {
 	directory := filepath.Dir(gateway.Settings.KeyFile)
-	const settings = "{genesis_file: genesis, data_directory: data, runtime_directory: run, api_socket: api.sock, http_listen: off}"
 	executable, err := os.Executable()
 	command := exec.Command("sh", "-ec", setup+"; exec ./pathmesh run --config gateway.yaml")
 	command.Dir, command.Stderr = directory, logOutput
@@ -43,7 +50,7 @@ func startGatewayProcess(t *testing.T, setup string, logOutput *os.File) (_ *dae
 		_, err := gateway.Client.Status.GetStatus(t.Context(), &pathmeshv1.GetStatusRequest{})
 		return err == nil
 	})
-	return gateway, func() error { return errors.Join(command.Process.Signal(syscall.SIGTERM), <-results) }
+	return func() error { return errors.Join(command.Process.Signal(syscall.SIGTERM), <-results) }
 }
 
 func TestGatewayOutlivesItsLogReader(t *testing.T) {
@@ -75,7 +82,8 @@ func TestHangupSignalReloadsTheSettings(t *testing.T) {
 	}
 	for _, step := range []struct{ addedFields, expected string }{
 		{"tick_interval: 1h", `level=ERROR msg="settings not reloaded" .*tick_interval`},
-		{"log_level: warn, redundancy: false", `need a restart" log_level=WARN fields=redundancy\n`},
+		{"log_level: warn, redundancy: false, strategy: tuned", `need a restart" log_level=WARN fields=strategy\n`},
+		{"forwarder: {enabled: true}", `"settings not reloaded" .*forwarder.enabled or forwarder.device needs a restart`},
 		{"log_level: error", `level=ERROR msg="settings reloaded" log_level=ERROR\n`},
 		{"log_level: info", `level=INFO msg="settings reloaded" log_level=INFO\n`},
 	} {

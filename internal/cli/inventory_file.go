@@ -30,7 +30,7 @@ func newInventoryCommand(options *globalOptions) *cobra.Command {
 func newInventoryApplyCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use: "apply -f FILE", Short: "Make the inventory equal to a file",
-		Long: `Give each carrier, site, service and operator of a file exactly its fields there. The files are those of 'pathmesh init'.
+		Long: `Give each carrier, site, service, operator and scope of settings in a file exactly its fields there. The files are those of 'pathmesh init'.
 It overwrites the changes that other commands have made to those entries, but never a site's key.
 
 A large change is validated whole, and then committed as several edits. If one fails, run the command again.`,
@@ -39,7 +39,7 @@ A large change is validated whole, and then committed as several edits. If one f
 	}
 	inventoryPath := command.Flags().StringP("file", "f", "", "YAML inventory `file`")
 	sitesPath := command.Flags().String("sites", "", "CSV `file` of further sites")
-	prune := command.Flags().Bool("prune", false, "remove the sites, services and operators that the files omit")
+	prune := command.Flags().Bool("prune", false, "remove the sites, services, operators and settings that the files omit")
 	cobra.CheckErr(command.MarkFlagRequired("file"))
 	loadFiles := sync.OnceValues(func() (inventoryFiles, error) { return loadInventoryFiles(*inventoryPath, *sitesPath) }) // they may be pipes
 	return attachEditor(options, command, func(e *editor, _ []string) error {

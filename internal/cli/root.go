@@ -117,7 +117,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand, newPeersCommand, newPathsCommand, newRoutesCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
-		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand, newSegmentCommand,
+		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand, newSegmentCommand, newSettingsCommand,
 	} {
 		root.AddCommand(newCommand(options))
 	}

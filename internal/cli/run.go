@@ -36,10 +36,6 @@ func newRunCommand(*globalOptions) *cobra.Command {
 func runGateway(command *cobra.Command, settingsPath string) error {
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
-	baseline, err := settings.ReadBaseline(settingsPath)
-	if err != nil {
-		return err
-	}
 	gatewaySettings, err := settings.Load(settingsPath)
 	if err != nil {
 		return err
@@ -48,7 +44,7 @@ func runGateway(command *cobra.Command, settingsPath string) error {
 	signal.Ignore(syscall.SIGPIPE)
 	return daemon.Run(command.Context(), daemon.Options{
 		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
-		Reloads: daemon.Reloads{Baseline: baseline, Signals: reloadSignals},
+		ReloadSignals: reloadSignals,
 	})
 }
 

@@ -85,6 +85,7 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	for _, service := range status.Services {
 		output.writeRow(service.Name, describeServiceState(service), service.Reason)
 	}
+	writeEffectiveSettings(output, status.Settings)
 }
 
 // describeUplinkState returns the verdict of health on uplink. An uplink without a socket has a state of its own.

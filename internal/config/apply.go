@@ -174,6 +174,8 @@ func (t *transaction) getTable(kind Kind) operationTarget {
 	switch kind {
 	case KindPolicy:
 		return t.policies
+	case KindSettings:
+		return settingsTable{t}
 	case KindSite:
 		return t.getInventory().siteTable()
 	case KindService:

@@ -19,6 +19,7 @@ import (
 // entry does not exist), put adds or replaces the entry, and delete removes an existing one.
 type inventoryBuilder struct {
 	*inventory
+	ownsSettings bool // the map is no longer that of base
 	base         *inventory
 	addedSites   map[string]mesh.SiteID // by folded name
 	featureLevel FeatureLevel           // of the version that an edit is applied to
@@ -28,7 +29,7 @@ func newInventoryBuilder(base *inventory) *inventoryBuilder {
 	return &inventoryBuilder{base: base, addedSites: map[string]mesh.SiteID{}, inventory: &inventory{
 		regions: slices.Clone(base.regions), networks: slices.Clone(base.networks), carriers: slices.Clone(base.carriers),
 		sites: slices.Clone(base.sites), services: slices.Clone(base.services), replicas: base.replicas, segments: slices.Clone(base.segments),
-		operators: slices.Clone(base.operators), revokedKeys: slices.Clone(base.revokedKeys),
+		operators: slices.Clone(base.operators), revokedKeys: slices.Clone(base.revokedKeys), settings: base.settings,
 		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes, addressSpace: base.addressSpace,
 	}}
 }
@@ -222,6 +223,7 @@ func (b *inventoryBuilder) removeSite(name string) error {
 			b.services[service.ID-1] = &reduced
 		}
 	}
+	b.storeSettings(ScopedSettings{Scope: NewSiteScope(site.Name)})
 	b.sites[site.ID-1] = nil
 	return nil
 }

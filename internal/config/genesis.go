@@ -52,6 +52,9 @@ func buildInventory(spec InventorySpec) (_ *inventory, err error) {
 	if err := builder.putAddressSpace(AddressSpaceSpec{spec.AddressSpace, spec.UnguardedPrefixes}); err != nil {
 		return nil, err
 	}
+	if err := builder.putAllSettings(spec.Settings); err != nil {
+		return nil, err
+	}
 	if builder.replicas, err = builder.resolveSites("replicas", spec.Replicas); err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ type inventory struct {
 	replicas    []mesh.SiteID  // fixed by version 1
 	operators   []OperatorSpec
 	revokedKeys []PublicKey
+	settings    map[string]ScopedSettings // by the scope's key
 	// Both lists are sorted. See removed_prefixes.go.
 	removedPrefixes, releasedPrefixes []netip.Prefix
 	addressSpace                      addressSpace

@@ -39,7 +39,7 @@ type meshSpec struct {
 var specTypes = map[Kind]reflect.Type{
 	KindPolicy: reflect.TypeFor[policy.Spec](), KindSite: reflect.TypeFor[SiteSpec](), KindService: reflect.TypeFor[ServiceSpec](),
 	KindOperator: reflect.TypeFor[OperatorSpec](), KindCarrier: reflect.TypeFor[CarrierSpec](), KindMesh: reflect.TypeFor[meshSpec](),
-	KindAddressSpace: reflect.TypeFor[AddressSpaceSpec](),
+	KindAddressSpace: reflect.TypeFor[AddressSpaceSpec](), KindSettings: reflect.TypeFor[Settings](),
 }
 
 // CheckSupported returns an error that wraps ErrUnsupportedLevel if l exceeds MaxFeatureLevel.

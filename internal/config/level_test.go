@@ -22,6 +22,7 @@ var firstLevelFields = map[reflect.Type]string{
 	reflect.TypeFor[config.UplinkSpec]():   "name carrier capacity metered nat endpoint",
 	reflect.TypeFor[config.ServiceSpec]():  "name sites prefixes failover_delay",
 	reflect.TypeFor[config.OperatorSpec](): "name public_key",
+	reflect.TypeFor[config.Settings]():     "",
 	reflect.TypeFor[config.CarrierSpec]():  "name network transport",
 	reflect.TypeFor[config.Edit]():         "id mesh_id operator time message source if_version operations allow confirm_within successor",
 	reflect.TypeFor[config.Operation]():    "action kind name changes preconditions order previous_order",

@@ -27,8 +27,8 @@ func (l Lookup) IsInEffect(operation Operation) bool {
 	}
 	repetition := Operation{Action: ActionSet, Name: operation.Name}
 	for _, change := range operation.Changes {
-		// The removal of an uplink that does not exist would be an error.
-		if operation.Kind != KindSite || !change.Absent || fields.HasPath(current, change.Path) {
+		// The removal of an uplink or of a service's settings that do not exist would be an error.
+		if operation.Kind != KindSite && operation.Kind != KindSettings || !change.Absent || fields.HasPath(current, change.Path) {
 			repetition.Changes = append(repetition.Changes, change)
 		}
 	}

@@ -90,7 +90,7 @@ func (r *reverter) restrictOperation(operation Operation) (Operation, bool) {
 		r.omit(operation, "it was added again")
 	case operation.Action == ActionCreate:
 		return operation, true
-	case current == nil:
+	case current == nil || r.isScopeMissing(operation):
 		r.omit(operation, "it no longer exists")
 	case operation.Action == ActionUpdate:
 		operation = r.restrictUpdate(operation, current)

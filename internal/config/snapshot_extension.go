@@ -36,6 +36,8 @@ const (
 	extensionSegments = 21
 	// extensionTokenGenerations is a list of: site ID, token generation.
 	extensionTokenGenerations = 30
+	// extensionSettings is a list of: scope, list of (path, value).
+	extensionSettings = 50
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
 	extensionUnconfirmedEdits = 255
 )
@@ -62,7 +64,7 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
 	data = v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
-	return v.appendTokenGenerations(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data))))
+	return v.appendSettings(v.appendTokenGenerations(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data)))))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -120,6 +122,8 @@ func (d *snapshotDecoder) readExtensions() {
 			d.readSegments()
 		case extensionTokenGenerations:
 			readList(d, len(d.builder.sites), d.readTokenGeneration)
+		case extensionSettings:
+			readList(d, 1+len(d.builder.regions)+len(d.builder.sites), d.readScopedSettings)
 		case extensionUnconfirmedEdits:
 			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:

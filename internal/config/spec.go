@@ -18,6 +18,8 @@ type InventorySpec struct {
 	Services  []ServiceSpec  `json:"services,omitempty"`
 	Replicas  []string       `json:"replicas"` // site names
 	Operators []OperatorSpec `json:"operators"`
+	// Settings is nil if the file omits it.
+	Settings *SettingsSpec `json:"settings,omitempty"`
 	// See AddressSpaceSpec for these two.
 	AddressSpace      []netip.Prefix `json:"address_space,omitempty"`
 	UnguardedPrefixes []netip.Prefix `json:"unguarded_prefixes,omitempty"`

@@ -86,6 +86,9 @@ func (s *Speller) RespellName(namespace Kind, text string) string {
 	if policy.IsASCII(text) {
 		return text
 	}
+	if namespace == KindSettings {
+		return s.respellScope(text)
+	}
 	key := Name{namespace, text}.Canonical()
 	if len(s.spellings[key]) == 0 {
 		return norm.NFC.String(text)
@@ -171,6 +174,7 @@ func (s *Speller) RespellInventory(spec *InventorySpec) {
 	for index := range spec.Operators {
 		respell(KindOperator, &spec.Operators[index].Name)
 	}
+	s.respellSettings(spec.Settings)
 	spec.Replicas = s.respellNames(KindSite, spec.Replicas)
 }
 

@@ -36,13 +36,14 @@ func NewUndo(previous, next *Config) Undo {
 			diffEntries(KindService, next.services, previous.services, next.ExportService, previous.ExportService)...)
 		operations = append(operations, diffOperators(next.inventory, previous.inventory)...)
 		operations = AppendUpdate(operations, KindAddressSpace, "", next.AddressSpace(), previous.AddressSpace())
+		operations = append(operations, diffAllSettings(next, previous)...)
 	}
 	return Undo{Operations: operations}
 }
 
 // HasUndo reports whether an Undo covers the entries of kind k. The others, such as carriers, only ever accumulate.
 func (k Kind) HasUndo() bool {
-	return k == KindPolicy || k == KindSegment || k == KindSite || k == KindService || k == KindOperator || k == KindAddressSpace
+	return k == KindPolicy || k == KindSegment || k == KindSite || k == KindService || k == KindOperator || k == KindAddressSpace || k == KindSettings
 }
 
 // namedSpec is the file form of an inventory entry.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -36,8 +37,9 @@ type Options struct {
 	Settings *settings.Settings
 	// SettingsPath is the file from which Settings were loaded, or empty.
 	SettingsPath string
-	Reloads      Reloads
-	LogOutput    io.Writer
+	// ReloadSignals makes the gateway read that file again. It may be nil.
+	ReloadSignals <-chan os.Signal
+	LogOutput     io.Writer
 	// OwnsProcess lets the gateway tune the Go runtime, which affects the whole process.
 	OwnsProcess bool
 	// OnStarted is called once the API socket accepts connections.
@@ -46,7 +48,9 @@ type Options struct {
 
 // daemon holds the parts of a running gateway. Each start step fills in some of them.
 type daemon struct {
+	// settings is the file as of the start. It serves for the fields that only a start can change, and live for all others.
 	settings *settings.Settings
+	live     *liveSettings
 	logger   *slog.Logger
 	// tasks run concurrently, once every step has succeeded, until their context is done.
 	tasks []func(ctx context.Context) error
@@ -81,11 +85,11 @@ type daemon struct {
 
 // Run runs a gateway until ctx is done or a part of it fails.
 func Run(ctx context.Context, options Options) error {
-	var logLevel slog.LevelVar
-	logLevel.Set(options.Settings.LogLevel)
-	logger, stopLogger := newLogger(options.LogOutput, &logLevel, options.Settings.LogJSON)
+	var format logFormat
+	format.set(options.Settings.LogLevel, options.Settings.LogJSON)
+	logger, stopLogger := newLogger(options.LogOutput, &format)
 	defer stopLogger()
-	d := &daemon{settings: options.Settings, logger: logger, problems: readiness.NewTracker(logger)}
+	d := &daemon{settings: options.Settings, live: newLiveSettings(options, logger, &format), logger: logger, problems: readiness.NewTracker(logger)}
 	defer d.runCleanups()
 
 	if options.OwnsProcess {
@@ -93,6 +97,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for _, start := range []func() error{
 		d.loadIdentity, d.openStorage, d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
+		func() error { return d.followSettings(options.ReloadSignals) },
 		d.bindUplinks, d.manageServices, d.importRoutes, d.monitorReadiness, d.startServers,
 	} {
 		if err := start(); err != nil {
@@ -110,7 +115,6 @@ func Run(ctx context.Context, options Options) error {
 	for _, task := range d.tasks {
 		group.Go(func() error { return task(ctx) })
 	}
-	group.Go(func() error { return applyReloads(ctx, options.Reloads, logger, &logLevel) })
 	group.Go(options.OnStarted)
 	return group.Wait()
 }

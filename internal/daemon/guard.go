@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // InstallGuard keeps the mesh's traffic off the uplinks until a gateway with the settings at settingsPath runs.
@@ -58,33 +59,36 @@ func (d *daemon) guardVersion(next *config.Config) {
 	}
 }
 
-func (d *daemon) getRouteOptions() kernelroute.Options {
+func (d *daemon) getRouteOptions() kernelroute.Options { return newRouteOptions(d.site, d.settings) }
+
+func newRouteOptions(site mesh.SiteID, local *settings.Settings) kernelroute.Options {
 	cleartextPrefixes := make(map[string][]netip.Prefix)
-	for _, route := range d.settings.Forwarder.CleartextRoutes {
+	for _, route := range local.Forwarder.CleartextRoutes {
 		cleartextPrefixes[route.Interface] = append(cleartextPrefixes[route.Interface], route.Prefix)
 	}
 	var lanNames []string
-	if d.settings.LANs != nil {
+	if local.LANs != nil {
 		lanNames = []string{}
 	}
-	for _, lan := range d.settings.LANs {
+	for _, lan := range local.LANs {
 		lanNames = append(lanNames, lan.Interface)
 	}
 	return kernelroute.Options{
-		Site: d.site, DeviceName: d.settings.Forwarder.Device, GuardFile: d.settings.Forwarder.GuardFile, ListBindings: d.listBindings,
-		LANs: lanNames, CleartextPrefixes: cleartextPrefixes,
+		Site: site, DeviceName: local.Forwarder.Device, GuardFile: local.Forwarder.GuardFile,
+		ListBindings: func(active *config.Config) []uplink.Binding { return listBindings(active.Site(site), local) },
+		LANs:         lanNames, CleartextPrefixes: cleartextPrefixes,
 	}
 }
 
-// listBindings returns the bindings of the site's uplinks, and of those that only the settings name.
-func (d *daemon) listBindings(active *config.Config) (bindings []uplink.Binding) {
+// listBindings returns the bindings of the uplinks of site, which may be nil, and of those that only the settings name.
+func listBindings(site *config.Site, gatewaySettings *settings.Settings) (bindings []uplink.Binding) {
 	unusedSettings := make(map[settings.Uplink]bool)
-	for _, local := range d.settings.Uplinks {
+	for _, local := range gatewaySettings.Uplinks {
 		unusedSettings[local] = true
 	}
-	if site := active.Site(d.site); site != nil {
+	if site != nil {
 		for _, entry := range site.Uplinks {
-			if local := d.settings.FindUplink(entry.Name); !entry.IsVacant() {
+			if local := gatewaySettings.FindUplink(entry.Name); !entry.IsVacant() {
 				bindings = append(bindings, resolveBinding(local, entry.Endpoint))
 				delete(unusedSettings, local)
 			}

@@ -49,7 +49,9 @@ func (w *blockedWriter) Write(data []byte) (int, error) {
 func TestLoggerDropsAndReportsLinesInsteadOfBlocking(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		output := &blockedWriter{unblocked: make(chan struct{})}
-		logger, stop := newLogger(output, slog.LevelInfo, true)
+		var format logFormat
+		format.set(slog.LevelInfo, true)
+		logger, stop := newLogger(output, &format)
 		for range 1 + logQueueLength + 7 {
 			logger.Info("event")
 			synctest.Wait()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -13,15 +14,25 @@ const (
 	logFlushTimeout = time.Second
 )
 
+// logFormat holds the level of the text and of the JSON handler, one of which is always off.
+type logFormat struct{ textLevel, jsonLevel slog.LevelVar }
+
+func (f *logFormat) set(level slog.Level, isJSON bool) {
+	enabled, disabled := &f.textLevel, &f.jsonLevel
+	if isJSON {
+		enabled, disabled = disabled, enabled
+	}
+	enabled.Set(level)
+	disabled.Set(math.MaxInt32)
+}
+
 // newLogger returns a logger that never blocks, so a full pipe or a slow disk behind
 // output cannot stall routing. stop writes the queued lines; later ones are discarded.
-func newLogger(output io.Writer, level slog.Leveler, isJSON bool) (logger *slog.Logger, stop func()) {
+func newLogger(output io.Writer, format *logFormat) (logger *slog.Logger, stop func()) {
 	newDirectLogger := func(writer io.Writer) *slog.Logger {
-		options := &slog.HandlerOptions{Level: level}
-		if isJSON {
-			return slog.New(slog.NewJSONHandler(writer, options))
-		}
-		return slog.New(slog.NewTextHandler(writer, options))
+		return slog.New(slog.NewMultiHandler(
+			slog.NewTextHandler(writer, &slog.HandlerOptions{Level: &format.textLevel}),
+			slog.NewJSONHandler(writer, &slog.HandlerOptions{Level: &format.jsonLevel})))
 	}
 	queue := &logQueue{lines: make(chan []byte, logQueueLength)}
 	stopping, stopped := make(chan struct{}), make(chan struct{})

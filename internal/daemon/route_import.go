@@ -17,6 +17,7 @@ import (
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 // A pause after each read keeps a large table that changes constantly from taking a whole core.
@@ -32,18 +33,25 @@ type routeImporter struct {
 	startTime mesh.Time
 	routes    atomic.Pointer[rib.Set] // nil until the table has been read
 	applied   *rib.Set                // only for the core's goroutine
+
+	settingChanges chan struct{}
 }
 
 // noRoutes is a value of routeImporter.routes.
 var noRoutes rib.Set
 
 func (d *daemon) importRoutes() error {
-	importer := &routeImporter{daemon: d, startTime: clock.Read()}
-	if d.settings.Routes.ImportTable == 0 {
+	importer := &routeImporter{daemon: d, startTime: clock.Read(), settingChanges: make(chan struct{}, 1)}
+	if d.live.get().Routes.ImportTable == 0 {
 		importer.routes.Store(&noRoutes) // It withdraws what the site announced under earlier settings.
-	} else {
-		d.addTask(importer.watchTable)
 	}
+	d.live.subscribe(func(*settings.Settings) { wakeup.Send(importer.settingChanges) })
+	d.addTask(func(ctx context.Context) error {
+		for ctx.Err() == nil {
+			importer.watchTable(ctx, d.live.get())
+		}
+		return nil
+	})
 	d.loop.SubscribeFlush(importer.applyRoutes)
 	d.collectors = append(d.collectors, exporter.NewRouteCollector(d.loop))
 	return nil
@@ -65,14 +73,19 @@ func (i *routeImporter) applyRoutes(now mesh.Time, g *gateway.Gateway) {
 	}
 }
 
-// watchTable keeps the last routes that it could read.
-func (i *routeImporter) watchTable(ctx context.Context) error {
-	table := i.daemon.settings.Routes.ImportTable
-	changes := rtnl.WatchRoutingChanges(ctx, []uint32{table})
-	for ctx.Err() == nil {
+// watchTable keeps the last routes that it could read. It returns when the settings change.
+func (i *routeImporter) watchTable(ctx context.Context, current *settings.Settings) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	table := current.Routes.ImportTable
+	var changes <-chan struct{}
+	if table != 0 {
+		changes = rtnl.WatchRoutingChanges(ctx, []uint32{table})
+	}
+	for {
 		var retry <-chan time.Time
 		startTime := time.Now()
-		if routes, err := readImportTable(i.daemon.settings); err != nil {
+		if routes, err := readImportTable(current); err != nil {
 			i.daemon.logger.Warn("the site's announced routes may be out of date", "import_table", table, "error", err)
 			retry = time.After(rtnl.RetryInterval)
 		} else if previous := i.routes.Load(); previous == nil || *previous != routes {
@@ -83,14 +96,20 @@ func (i *routeImporter) watchTable(ctx context.Context) error {
 		select {
 		case <-changes:
 		case <-retry:
+		case <-ctx.Done():
+			return
+		case <-i.settingChanges:
+			return
 		}
 	}
-	return nil
 }
 
 // readImportTable returns the table's unicast routes. With a forwarder, a route counts only if it leads to a LAN interface, because
 // decrypted packets leave by no other. That also excludes the mesh's own routes, which a routing daemon may pass back.
 func readImportTable(local *settings.Settings) (rib.Set, error) {
+	if local.Routes.ImportTable == 0 {
+		return noRoutes, nil
+	}
 	links, err := uplink.ReadLinks()
 	if err != nil {
 		return "", err

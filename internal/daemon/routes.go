@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
@@ -28,6 +29,14 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerO
 		return nil
 	})
 	d.routeInstaller = installer
+	// It subscribes before the uplinks do, so that an interface stops being a LAN before a port is bound to it.
+	applied := d.settings
+	d.live.subscribe(func(next *settings.Settings) {
+		if !next.HasSameInterfaces(applied) {
+			applied = next
+			installer.SetOptions(newRouteOptions(d.site, next))
+		}
+	})
 	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
 		installer.SetConfig(g.Config(), g.ConfigPlane().State() == replication.StateCatchingUp)
 		installer.SetRoutes(g.RouteTable())

@@ -7,16 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-
-	"golang.org/x/net/netutil"
+	"net/netip"
+	"sync"
 
 	"pathmesh.example/pathmesh/internal/server/apiserver"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/server/web"
 )
-
-// maxHTTPConnectionCount keeps unauthenticated clients from exhausting file descriptors.
-const maxHTTPConnectionCount = 128
 
 // pageSource implements web.StatusSource.
 type pageSource struct {
@@ -27,6 +24,7 @@ type pageSource struct {
 func (d *daemon) startServers() error {
 	copies := apiserver.NewCopyAccounting(d.loop, d.forwarderCopies)
 	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems, History: d.openHistory(), Copies: copies}
+	host.Settings = d.live
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
 	d.addCleanup(statusService.CloseHistory)
 	statusService.SetPathMTUs(d.pathMTUs)
@@ -47,19 +45,11 @@ func (d *daemon) startServers() error {
 		return apiserver.ServeRemoteCalls(ctx, d.loop, apiServer.Handler, d.logger)
 	})
 	d.addTask(func(ctx context.Context) error { return apiserver.ServePreviews(ctx, d.loop, d.site) })
-	if !d.settings.HTTPListen.IsValid() {
-		return nil
-	}
-	httpListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(d.settings.HTTPListen))
-	if err != nil {
-		return fmt.Errorf("http_listen: %w", err)
-	}
 	d.collectors = append(d.collectors, exporter.NewQueueCollector(d.readQueueDrops))
-	metrics := exporter.NewHandler(statusService.GetStatus, d.collectors...)
-	webServer := web.NewServer(d.settings.HTTPListen.Addr(), pageSource{statusService, fleetService}, metrics)
-	d.addServer(netutil.LimitListener(httpListener, maxHTTPConnectionCount), webServer)
-	d.logger.Info("serving the web page and metrics", "url", "http://"+httpListener.Addr().String())
-	return nil
+	newMetrics := sync.OnceValue(func() http.Handler { return exporter.NewHandler(statusService.GetStatus, d.collectors...) })
+	return d.startWebListener(func(listenAddress netip.Addr) *http.Server {
+		return web.NewServer(listenAddress, pageSource{statusService, fleetService}, newMetrics())
+	})
 }
 
 func (d *daemon) addServer(listener net.Listener, server *http.Server) {

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
@@ -35,11 +33,14 @@ type serviceManager struct {
 	config           *config.Config
 	delivery         *kernelroute.Delivery // nil without a forwarder
 	forwardingFaults kernelroute.ForwardingFaults
-	healthErrors     map[string]error // by the service's name in the settings
-	links            []uplink.Link    // nil unless a service has a virtual address
+	settings         []settings.Service
+	links            []uplink.Link // nil unless a service has a virtual address
 
 	addressLinks atomic.Pointer[[]uplink.Link] // the interfaces with a virtual address, for pollCarriers
 
+	startAddressWatcher func()
+
+	checks map[mesh.ServiceID]*runningCheck
 	states map[mesh.ServiceID]apiserver.ServiceStatus
 }
 
@@ -48,10 +49,12 @@ func (d *daemon) manageServices() error {
 	if err != nil {
 		d.logger.Warn("all services are undrained", "error", err)
 	}
-	m := &serviceManager{drainFile: drains, daemon: d, startTime: clock.Read(), healthErrors: make(map[string]error)}
+	m := &serviceManager{drainFile: drains, daemon: d, startTime: clock.Read(), checks: map[mesh.ServiceID]*runningCheck{}}
 	d.services = m
-	m.watchVirtualAddresses()
-	m.Reconcile(m.startTime, d.gateway)
+	d.addCleanup(m.stopChecks)
+	m.startAddressWatcher = d.addLinkWatcher(&m.links, m.applyLinks, m.pollCarriers)
+	m.applySettings(m.startTime, d.gateway, d.live.get())
+	d.subscribeOnLoop(m.applySettings)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
 		isReviewDue := m.isLANClosed && (!isCatchingUp(g) || now.Sub(m.reconcileTime) >= catchUpReviewInterval)
 		if g.Config() != m.config || d.delivery.Load() != m.delivery || isReviewDue {
@@ -62,44 +65,35 @@ func (d *daemon) manageServices() error {
 		if entry := m.config.ServiceByName(service.Name); entry == nil || !slices.Contains(entry.Sites, d.site) {
 			d.logger.Warn("the settings name a service that the inventory does not give this site", "service", service.Name)
 		}
-		if service.HealthCheck.URL == nil {
-			continue
-		}
-		d.addTask(func(ctx context.Context) error {
-			service.HealthCheck.Run(ctx, func(err error) {
-				d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
-					m.healthErrors[service.Name] = err
-					m.Reconcile(now, g)
-				})
-			})
-			return nil
-		})
 	}
 	return nil
 }
 
-func (m *serviceManager) watchVirtualAddresses() {
-	d := m.daemon
-	if !slices.ContainsFunc(d.settings.Services, func(service settings.Service) bool { return service.VirtualAddress.IsValid() }) {
-		return
+func (m *serviceManager) applySettings(now mesh.Time, g *gateway.Gateway, next *settings.Settings) {
+	m.settings = next.Services
+	if slices.ContainsFunc(m.settings, func(service settings.Service) bool { return service.VirtualAddress.IsValid() }) {
+		m.startAddressWatcher()
 	}
-	m.links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
-	d.addTask(func(ctx context.Context) error {
-		d.watchLinks(ctx, &m.links, m.applyLinks)
-		return nil
-	})
-	d.addTask(m.pollCarriers)
+	m.applyLinks(now, g)
+}
+
+// findSettings returns the settings of a service, which may be the zero value.
+func (m *serviceManager) findSettings(serviceName string) settings.Service {
+	for _, service := range m.settings {
+		if service.AppliesTo(serviceName) {
+			return service
+		}
+	}
+	return settings.Service{}
 }
 
 // findMissingAddress returns the virtual address of the service if it has one that the host lacks, and else an invalid one.
 func (m *serviceManager) findMissingAddress(serviceName string) netip.Addr {
-	for _, service := range m.daemon.settings.Services {
-		hasAddress := func(link uplink.Link) bool { return link.HasAddress(service.VirtualAddress) }
-		if service.VirtualAddress.IsValid() && policy.IsSameName(service.Name, serviceName) && !slices.ContainsFunc(m.links, hasAddress) {
-			return service.VirtualAddress
-		}
+	address := m.findSettings(serviceName).VirtualAddress
+	if slices.ContainsFunc(m.links, func(link uplink.Link) bool { return link.HasAddress(address) }) {
+		return netip.Addr{}
 	}
-	return netip.Addr{}
+	return address
 }
 
 // Reconcile implements apiserver.Services.
@@ -122,17 +116,9 @@ func (m *serviceManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 		delete(previousStates, service.ID)
 	}
 	for id := range previousStates {
+		m.stopCheck(id)
 		g.SetServiceState(now, id, mesh.ServiceAvailable) // The site no longer serves it, so there is nothing to announce.
 	}
-}
-
-func (m *serviceManager) findHealthError(serviceName string) error {
-	for name, err := range m.healthErrors {
-		if policy.IsSameName(name, serviceName) {
-			return err
-		}
-	}
-	return nil
 }
 
 // GetServiceStatus implements apiserver.Services.
@@ -149,7 +135,7 @@ func (m *serviceManager) decideStatus(service *config.Service) apiserver.Service
 			routeErrors = append(routeErrors, err)
 		}
 	}
-	status, healthErr := apiserver.ServiceStatus{IsDrained: m.isDrained(service.Name)}, m.findHealthError(service.Name)
+	status, healthErr := apiserver.ServiceStatus{IsDrained: m.isDrained(service.Name)}, m.checkHealth(service.ID, m.findSettings(service.Name))
 	switch missingAddress := m.findMissingAddress(service.Name); {
 	case len(routeErrors) > 0 && len(routeErrors) == len(service.Prefixes):
 		status.State, status.Reason = mesh.ServiceUnroutable, routeErrors[0].Error()

@@ -3,6 +3,7 @@ package daemon
 import (
 	"errors"
 	"net/netip"
+	"net/url"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -17,13 +18,14 @@ func TestHealthyBackupPrecedesADrainedMaster(t *testing.T) {
 		t.Fatal(err)
 	}
 	services := []settings.Service{{Name: "dc", VirtualAddress: netip.MustParseAddr("192.0.2.1")}}
-	backup := &serviceManager{drainFile: drains, daemon: &daemon{settings: &settings.Settings{Services: services}}}
+	backup := &serviceManager{drainFile: drains, settings: services}
 	service := new(config.Service)
 	service.Name = "dc"
 	if state := backup.decideStatus(service).State; state <= mesh.ServiceAvailable || state >= mesh.ServiceDraining {
 		t.Errorf("state %d, expected one between %d and %d", state, mesh.ServiceAvailable, mesh.ServiceDraining)
 	}
-	backup.healthErrors = map[string]error{"dc": errors.New("connection refused")}
+	services[0].HealthCheck.URL = &url.URL{Scheme: "tcp", Host: "127.0.0.1:1"}
+	backup.checks = map[mesh.ServiceID]*runningCheck{service.ID: {settings: services[0], err: errors.New("connection refused")}}
 	if state := backup.decideStatus(service).State; state != mesh.ServiceUnhealthy {
 		t.Errorf("state %v with a failed health check, expected unhealthy", state)
 	}

@@ -60,21 +60,8 @@ func (d *daemon) bindUplinks() error {
 	d.uplinks = m
 	d.addCleanup(m.closeRevertProbes)
 
-	// A gateway whose uplinks are all on loopback never watches links. Otherwise
-	// any interface change on a lab host would wake thousands of processes.
-	watcherNeeded := make(chan struct{})
-	m.startWatcher = sync.OnceFunc(func() {
-		m.links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
-		close(watcherNeeded)
-	})
-	d.addTask(func(ctx context.Context) error {
-		select {
-		case <-ctx.Done():
-		case <-watcherNeeded:
-			d.watchLinks(ctx, &m.links, m.Reconcile)
-		}
-		return nil
-	})
+	m.startWatcher = d.addLinkWatcher(&m.links, m.Reconcile)
+	d.subscribeOnLoop(m.applySettings)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
 		if now >= m.retryTime || g.Config().Site(m.siteID) != m.site {
 			m.Reconcile(now, g)
@@ -93,14 +80,52 @@ func (d *daemon) bindUplinks() error {
 	return m.checkInitialBindings()
 }
 
-// watchLinks updates links and calls reconcile, both on the loop's goroutine, after each change until ctx is done.
-func (d *daemon) watchLinks(ctx context.Context, links *[]uplink.Link, reconcile loop.Task) {
-	uplink.WatchLinks(ctx, func(current []uplink.Link) {
-		d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
-			*links = current
-			reconcile(now, g)
+// applySettings binds again only the uplinks whose entries have changed.
+func (m *uplinkManager) applySettings(now mesh.Time, g *gateway.Gateway, next *settings.Settings) {
+	if slices.Equal(m.settings.Uplinks, next.Uplinks) {
+		return
+	}
+	previous := m.settings
+	m.settings = next
+	m.closeRevertProbes()
+	// Two uplinks may have exchanged their interfaces, so each must release its port before any binds.
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		if entry := m.site.Uplink(index); entry != nil && previous.FindUplink(entry.Name) != next.FindUplink(entry.Name) {
+			m.ports.Unbind(index)
+			m.sourceSearches[index], m.portSearches[index] = uplink.SourceSearch{}, uplink.PortSearch{}
+		}
+	}
+	m.Reconcile(now, g)
+	m.logUnknownUplinks()
+}
+
+// addLinkWatcher returns a function, for the loop's goroutine, that reads links. From then on the watcher updates links and calls
+// reconcile, both on that goroutine, after each change, and runs companions. A gateway whose uplinks are all on loopback never
+// starts it. Otherwise any interface change on a lab host would wake thousands of processes.
+func (d *daemon) addLinkWatcher(links *[]uplink.Link, reconcile loop.Task, companions ...func(ctx context.Context)) (start func()) {
+	watchLinks := func(ctx context.Context) {
+		uplink.WatchLinks(ctx, func(current []uplink.Link) {
+			d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+				*links = current
+				reconcile(now, g)
+			})
+		}, func(err error) { d.logger.Warn("cannot read the network interfaces; retrying", "error", err) })
+	}
+	started := make(chan struct{})
+	for _, run := range append(companions, watchLinks) {
+		d.addTask(func(ctx context.Context) error {
+			select {
+			case <-ctx.Done():
+			case <-started:
+				run(ctx)
+			}
+			return nil
 		})
-	}, func(err error) { d.logger.Warn("cannot read the network interfaces; retrying", "error", err) })
+	}
+	return sync.OnceFunc(func() {
+		*links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
+		close(started)
+	})
 }
 
 // findFatalBindError returns the error of a port that the settings name and that is refused, or of the first uplink if every port is.
@@ -152,12 +177,19 @@ func (m *uplinkManager) checkInitialBindings() error {
 	if err := m.findFatalBindError(); err != nil {
 		return err
 	}
+	m.logUnknownUplinks()
+	return nil
+}
+
+func (m *uplinkManager) logUnknownUplinks() {
 	for _, local := range m.settings.Uplinks {
+		if m.site == nil {
+			return
+		}
 		if _, ok := m.site.FindUplink(local.Name); !ok {
 			m.logger.Warn("the settings name an uplink that the inventory does not give this site", "uplink", local.Name)
 		}
 	}
-	return nil
 }
 
 // Reconcile implements apiserver.Uplinks.

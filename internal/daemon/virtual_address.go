@@ -18,7 +18,7 @@ const carrierPollInterval = 50 * time.Millisecond
 func (m *serviceManager) applyLinks(now mesh.Time, g *gateway.Gateway) {
 	var addressLinks []uplink.Link
 	for _, link := range m.links {
-		if slices.ContainsFunc(m.daemon.settings.Services, func(service settings.Service) bool { return link.HasAddress(service.VirtualAddress) }) {
+		if slices.ContainsFunc(m.settings, func(service settings.Service) bool { return link.HasAddress(service.VirtualAddress) }) {
 			addressLinks = append(addressLinks, link)
 		}
 	}
@@ -27,12 +27,12 @@ func (m *serviceManager) applyLinks(now mesh.Time, g *gateway.Gateway) {
 }
 
 // pollCarriers makes the loss of a master's LAN port known in time, so that it withdraws its services.
-func (m *serviceManager) pollCarriers(ctx context.Context) error {
+func (m *serviceManager) pollCarriers(ctx context.Context) {
 	var poller uplink.CarrierPoller
 	for ticks := time.Tick(carrierPollInterval); ; {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-ticks:
 		}
 		if links := m.addressLinks.Load(); links != nil && poller.PollLinks(*links) && m.daemon.routeInstaller != nil {
@@ -44,9 +44,9 @@ func (m *serviceManager) pollCarriers(ctx context.Context) error {
 // checkVirtualAddresses returns an error if the host has the virtual address of a service to which it lacks a route, and another
 // site is healthy. Replies still come to that address, and rp_filter drops them. If no site is healthy, one must keep the address.
 func (m *serviceManager) checkVirtualAddresses(now mesh.Time, g *gateway.Gateway) error {
-	for _, entry := range m.daemon.settings.Services {
-		service := g.Config().ServiceByName(entry.Name)
-		if service == nil || !entry.VirtualAddress.IsValid() || m.findMissingAddress(entry.Name).IsValid() {
+	for service := range g.Config().Services() {
+		entry := m.findSettings(service.Name)
+		if !slices.Contains(service.Sites, m.daemon.site) || !entry.VirtualAddress.IsValid() || m.findMissingAddress(entry.Name).IsValid() {
 			continue
 		}
 		for _, prefix := range service.Prefixes {

@@ -27,7 +27,6 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/announce"
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -93,8 +92,9 @@ type Gateway struct {
 	tickInterval time.Duration
 	onEvent      func(Event)
 
-	hasRateControl bool
-	hasRedundancy  bool
+	tuning        Tuning
+	acceptsCopies bool             // the data plane does
+	rateLimiter   mesh.RateLimiter // the data plane, if it is one
 
 	withdrawnServices []mesh.ServiceID
 
@@ -120,11 +120,9 @@ type Gateway struct {
 func New(now mesh.Time, options Options) (*Gateway, error) {
 	g := &Gateway{
 		site: options.Site, strategy: options.Strategy, onEvent: options.OnEvent,
-		tickInterval: cmp.Or(options.TickInterval, DefaultTickInterval),
-		startTime:    now, planeAdvanceTime: now,
-		hasRedundancy:  !options.DisableRedundancy && options.Strategy == selector.StrategyDefault,
-		hasRateControl: !options.DisableRateControl && options.Strategy == selector.StrategyDefault,
+		startTime: now, planeAdvanceTime: now, tuning: options.getTuning().resolve(options.Strategy),
 	}
+	g.tickInterval = g.tuning.TickInterval
 	source := rand.NewChaCha8(options.Seed)
 	random, links := rand.New(source), (*dispatcher)(g)
 
@@ -146,10 +144,9 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	if active.Site(options.Site) == nil {
 		return nil, fmt.Errorf("site ID %d is not in the inventory of version %d", options.Site, active.Version)
 	}
-	hasGrants := !options.DisableGrants && options.Strategy == selector.StrategyDefault
 	g.shards, err = shard.NewSet(now, shard.Options{
 		Site: options.Site, Key: options.Key, Config: active, FormerEndpoints: g.plane.SnapshotFormerEndpoints(),
-		Strategy: options.Strategy, TickInterval: g.tickInterval, IdleProbeInterval: options.IdleProbeInterval, HasGrants: hasGrants,
+		Strategy: options.Strategy, TickInterval: g.tickInterval, IdleProbeInterval: options.IdleProbeInterval, HasGrants: !g.tuning.DisableGrants,
 		Random: source, Logger: options.Logger, Core: links, Sender: options.Sender, Threads: options.Threads,
 	})
 	if err != nil {
@@ -161,18 +158,14 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), ReadWallClock: options.ReadWallClock,
 	})
 	g.budget = budget.New(now, budget.Options{
-		BytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay), StartDate: options.StartDate,
+		BytesPerDay: g.tuning.MeteredCopyBytesPerDay, StartDate: options.StartDate,
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
 	})
 	g.startRouting(now, active, &options)
-	var grants *grant.Holder
-	if hasGrants {
-		grants = grant.NewHolder(g.transport, active, g.tickInterval)
-	}
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
-		Budget: g.budget, Grants: grants,
+		Budget: g.budget, Grants: g.newGrantHolder(),
 	})
 	var logCopies []flow.LogCopy
 	if options.RuntimeFlowLog.Storage != nil {

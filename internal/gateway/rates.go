@@ -17,11 +17,18 @@ func (g *Gateway) observeFlowEvents(onFlowEvent func(flow.Event)) func(flow.Even
 
 // attachRateLimiter runs rate control on dataPlane if that is a mesh.RateLimiter, and otherwise stops it.
 func (g *Gateway) attachRateLimiter(dataPlane mesh.DataPlane) {
-	if g.hasRateControl {
-		limiter, _ := dataPlane.(mesh.RateLimiter)
-		for rates := range g.shards.RateControllers {
-			rates.SetDataPlane(limiter)
-		}
+	g.rateLimiter, _ = dataPlane.(mesh.RateLimiter)
+	g.applyRateControl()
+}
+
+// applyRateControl lifts every limit, and starts rate control anew if it is enabled.
+func (g *Gateway) applyRateControl() {
+	limiter := g.rateLimiter
+	if g.tuning.DisableRateControl {
+		limiter = nil
+	}
+	for rates := range g.shards.RateControllers {
+		rates.SetDataPlane(limiter)
 	}
 }
 

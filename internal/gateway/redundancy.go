@@ -10,7 +10,8 @@ const copyOverheadFactor = 1.31
 func (g *Gateway) SetAcceptsCopies(acceptsCopies bool) {
 	g.shards.Lock()
 	defer g.shards.Unlock()
-	g.steering.SetAcceptsCopies(acceptsCopies && g.hasRedundancy)
+	g.acceptsCopies = acceptsCopies
+	g.steering.SetAcceptsCopies(acceptsCopies && !g.tuning.DisableRedundancy)
 }
 
 // chargeBudget charges the copies and the control packets on metered uplinks since the previous tick. The shards must be locked.

@@ -95,8 +95,10 @@ type GetStatusResponse struct {
 	DroppedHistoryIntervals uint64            `protobuf:"varint,41,opt,name=dropped_history_intervals,json=droppedHistoryIntervals,proto3" json:"dropped_history_intervals,omitempty"`
 	Redundancy              *RedundancyStatus `protobuf:"bytes,42,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
 	Health                  *SiteHealth       `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The settings that the inventory and the settings file share.
+	Settings      []*Setting `protobuf:"bytes,60,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -304,6 +306,93 @@ func (x *GetStatusResponse) GetHealth() *SiteHealth {
 	return nil
 }
 
+func (x *GetStatusResponse) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type Setting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The path in the settings file, such as forwarder.mtu.
+	Name  string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// default, mesh, region:NAME, site:NAME or file.
+	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// The scope of the inventory that gives the setting another value than the file, or empty.
+	MaskedSource string `protobuf:"bytes,4,opt,name=masked_source,json=maskedSource,proto3" json:"masked_source,omitempty"`
+	// Why the value is not in effect, or empty.
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Setting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Setting) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Setting) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Setting) GetMaskedSource() string {
+	if x != nil {
+		return x.MaskedSource
+	}
+	return ""
+}
+
+func (x *Setting) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type RedundancyStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owned and inbound flows whose second path carries copies, and those whose second path is paused.
@@ -317,7 +406,7 @@ type RedundancyStatus struct {
 
 func (x *RedundancyStatus) Reset() {
 	*x = RedundancyStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +418,7 @@ func (x *RedundancyStatus) String() string {
 func (*RedundancyStatus) ProtoMessage() {}
 
 func (x *RedundancyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +431,7 @@ func (x *RedundancyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedundancyStatus.ProtoReflect.Descriptor instead.
 func (*RedundancyStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RedundancyStatus) GetActiveFlowCount() uint32 {
@@ -382,7 +471,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +483,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +496,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -459,7 +548,7 @@ type EventCounters struct {
 
 func (x *EventCounters) Reset() {
 	*x = EventCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +560,7 @@ func (x *EventCounters) String() string {
 func (*EventCounters) ProtoMessage() {}
 
 func (x *EventCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +573,7 @@ func (x *EventCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounters.ProtoReflect.Descriptor instead.
 func (*EventCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EventCounters) GetFlowDecisions() map[string]uint64 {
@@ -549,7 +638,7 @@ type UplinkStatus struct {
 
 func (x *UplinkStatus) Reset() {
 	*x = UplinkStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +650,7 @@ func (x *UplinkStatus) String() string {
 func (*UplinkStatus) ProtoMessage() {}
 
 func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +663,7 @@ func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStatus.ProtoReflect.Descriptor instead.
 func (*UplinkStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UplinkStatus) GetName() string {
@@ -716,7 +805,7 @@ type PacketCounters struct {
 
 func (x *PacketCounters) Reset() {
 	*x = PacketCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +817,7 @@ func (x *PacketCounters) String() string {
 func (*PacketCounters) ProtoMessage() {}
 
 func (x *PacketCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +830,7 @@ func (x *PacketCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketCounters.ProtoReflect.Descriptor instead.
 func (*PacketCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PacketCounters) GetPackets() uint64 {
@@ -784,7 +873,7 @@ type PathMeasurements struct {
 
 func (x *PathMeasurements) Reset() {
 	*x = PathMeasurements{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +885,7 @@ func (x *PathMeasurements) String() string {
 func (*PathMeasurements) ProtoMessage() {}
 
 func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +898,7 @@ func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMeasurements.ProtoReflect.Descriptor instead.
 func (*PathMeasurements) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathMeasurements) GetLatencyMs() float64 {
@@ -885,7 +974,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +986,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +999,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathStatus) GetPath() *Path {
@@ -949,7 +1038,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1050,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1063,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 type ListPeersResponse struct {
@@ -986,7 +1075,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1087,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1100,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPeersResponse) GetPeers() []*PeerStatus {
@@ -1040,7 +1129,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1141,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1154,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerStatus) GetSite() string {
@@ -1141,7 +1230,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1242,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1255,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPathsRequest) GetSite() string {
@@ -1185,7 +1274,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1286,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1299,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListPathsResponse) GetPaths() []*PathStatus {
@@ -1233,7 +1322,7 @@ type ExplainFlowRequest struct {
 
 func (x *ExplainFlowRequest) Reset() {
 	*x = ExplainFlowRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1334,7 @@ func (x *ExplainFlowRequest) String() string {
 func (*ExplainFlowRequest) ProtoMessage() {}
 
 func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1347,7 @@ func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowRequest.ProtoReflect.Descriptor instead.
 func (*ExplainFlowRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainFlowRequest) GetSubject() isExplainFlowRequest_Subject {
@@ -1335,7 +1424,7 @@ type ExplainFlowResponse struct {
 
 func (x *ExplainFlowResponse) Reset() {
 	*x = ExplainFlowResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1436,7 @@ func (x *ExplainFlowResponse) String() string {
 func (*ExplainFlowResponse) ProtoMessage() {}
 
 func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1449,7 @@ func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowResponse.ProtoReflect.Descriptor instead.
 func (*ExplainFlowResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainFlowResponse) GetPolicy() string {
@@ -1480,7 +1569,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1581,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1594,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Candidate) GetStatus() *PathStatus {
@@ -1565,7 +1654,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1666,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1679,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -1623,7 +1712,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1724,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1737,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1687,7 +1776,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1788,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1801,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1892,7 +1981,7 @@ type FlowMove struct {
 
 func (x *FlowMove) Reset() {
 	*x = FlowMove{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1993,7 @@ func (x *FlowMove) String() string {
 func (*FlowMove) ProtoMessage() {}
 
 func (x *FlowMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2006,7 @@ func (x *FlowMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowMove.ProtoReflect.Descriptor instead.
 func (*FlowMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FlowMove) GetPolicy() string {
@@ -2011,7 +2100,7 @@ type SecondPathChange struct {
 
 func (x *SecondPathChange) Reset() {
 	*x = SecondPathChange{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2112,7 @@ func (x *SecondPathChange) String() string {
 func (*SecondPathChange) ProtoMessage() {}
 
 func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2125,7 @@ func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPathChange.ProtoReflect.Descriptor instead.
 func (*SecondPathChange) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SecondPathChange) GetPolicy() string {
@@ -2107,7 +2196,7 @@ type SetUplinkDrainedRequest struct {
 
 func (x *SetUplinkDrainedRequest) Reset() {
 	*x = SetUplinkDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2208,7 @@ func (x *SetUplinkDrainedRequest) String() string {
 func (*SetUplinkDrainedRequest) ProtoMessage() {}
 
 func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2221,7 @@ func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetUplinkDrainedRequest) GetUplink() string {
@@ -2165,7 +2254,7 @@ type SetUplinkDrainedResponse struct {
 
 func (x *SetUplinkDrainedResponse) Reset() {
 	*x = SetUplinkDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2266,7 @@ func (x *SetUplinkDrainedResponse) String() string {
 func (*SetUplinkDrainedResponse) ProtoMessage() {}
 
 func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2279,7 @@ func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
@@ -2212,7 +2301,7 @@ type SetServiceDrainedRequest struct {
 
 func (x *SetServiceDrainedRequest) Reset() {
 	*x = SetServiceDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2313,7 @@ func (x *SetServiceDrainedRequest) String() string {
 func (*SetServiceDrainedRequest) ProtoMessage() {}
 
 func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2326,7 @@ func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetServiceDrainedRequest) GetService() string {
@@ -2270,7 +2359,7 @@ type SetServiceDrainedResponse struct {
 
 func (x *SetServiceDrainedResponse) Reset() {
 	*x = SetServiceDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2371,7 @@ func (x *SetServiceDrainedResponse) String() string {
 func (*SetServiceDrainedResponse) ProtoMessage() {}
 
 func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2384,7 @@ func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetServiceDrainedResponse) GetService() *ServiceStatus {
@@ -2310,7 +2399,7 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pathmesh/v1/fleet.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\x1a\x18pathmesh/v1/routes.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf9\a\n" +
+	"\x10GetStatusRequest\"\xab\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -2340,7 +2429,14 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"redundancy\x18* \x01(\v2\x1d.pathmesh.v1.RedundancyStatusR\n" +
 	"redundancy\x12/\n" +
-	"\x06health\x182 \x01(\v2\x17.pathmesh.v1.SiteHealthR\x06health\"\x9d\x01\n" +
+	"\x06health\x182 \x01(\v2\x17.pathmesh.v1.SiteHealthR\x06health\x120\n" +
+	"\bsettings\x18< \x03(\v2\x14.pathmesh.v1.SettingR\bsettings\"\x86\x01\n" +
+	"\aSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12#\n" +
+	"\rmasked_source\x18\x04 \x01(\tR\fmaskedSource\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\x9d\x01\n" +
 	"\x10RedundancyStatus\x12*\n" +
 	"\x11active_flow_count\x18\x01 \x01(\rR\x0factiveFlowCount\x12*\n" +
 	"\x11paused_flow_count\x18\x02 \x01(\rR\x0fpausedFlowCount\x121\n" +
@@ -2546,117 +2642,119 @@ func file_pathmesh_v1_status_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_status_proto_rawDescData
 }
 
-var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: pathmesh.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: pathmesh.v1.GetStatusResponse
-	(*RedundancyStatus)(nil),          // 2: pathmesh.v1.RedundancyStatus
-	(*ServiceStatus)(nil),             // 3: pathmesh.v1.ServiceStatus
-	(*EventCounters)(nil),             // 4: pathmesh.v1.EventCounters
-	(*UplinkStatus)(nil),              // 5: pathmesh.v1.UplinkStatus
-	(*PacketCounters)(nil),            // 6: pathmesh.v1.PacketCounters
-	(*PathMeasurements)(nil),          // 7: pathmesh.v1.PathMeasurements
-	(*PathStatus)(nil),                // 8: pathmesh.v1.PathStatus
-	(*ListPeersRequest)(nil),          // 9: pathmesh.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),         // 10: pathmesh.v1.ListPeersResponse
-	(*PeerStatus)(nil),                // 11: pathmesh.v1.PeerStatus
-	(*ListPathsRequest)(nil),          // 12: pathmesh.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),         // 13: pathmesh.v1.ListPathsResponse
-	(*ExplainFlowRequest)(nil),        // 14: pathmesh.v1.ExplainFlowRequest
-	(*ExplainFlowResponse)(nil),       // 15: pathmesh.v1.ExplainFlowResponse
-	(*Candidate)(nil),                 // 16: pathmesh.v1.Candidate
-	(*ListEventsRequest)(nil),         // 17: pathmesh.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),        // 18: pathmesh.v1.ListEventsResponse
-	(*Event)(nil),                     // 19: pathmesh.v1.Event
-	(*FlowMove)(nil),                  // 20: pathmesh.v1.FlowMove
-	(*SecondPathChange)(nil),          // 21: pathmesh.v1.SecondPathChange
-	(*SetUplinkDrainedRequest)(nil),   // 22: pathmesh.v1.SetUplinkDrainedRequest
-	(*SetUplinkDrainedResponse)(nil),  // 23: pathmesh.v1.SetUplinkDrainedResponse
-	(*SetServiceDrainedRequest)(nil),  // 24: pathmesh.v1.SetServiceDrainedRequest
-	(*SetServiceDrainedResponse)(nil), // 25: pathmesh.v1.SetServiceDrainedResponse
-	nil,                               // 26: pathmesh.v1.EventCounters.FlowDecisionsEntry
-	nil,                               // 27: pathmesh.v1.EventCounters.FlowMovesEntry
-	(*PolicyStatus)(nil),              // 28: pathmesh.v1.PolicyStatus
-	(*SiteHealth)(nil),                // 29: pathmesh.v1.SiteHealth
-	(*CopyCounters)(nil),              // 30: pathmesh.v1.CopyCounters
-	(*Quality)(nil),                   // 31: pathmesh.v1.Quality
-	(*Path)(nil),                      // 32: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),           // 33: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                      // 34: pathmesh.v1.Flow
-	(*Route)(nil),                     // 35: pathmesh.v1.Route
-	(*timestamppb.Timestamp)(nil),     // 36: google.protobuf.Timestamp
-	(*SLABreach)(nil),                 // 37: pathmesh.v1.SLABreach
-	(*FiveTuple)(nil),                 // 38: pathmesh.v1.FiveTuple
-	(*ListRoutesRequest)(nil),         // 39: pathmesh.v1.ListRoutesRequest
-	(*GetHistoryRequest)(nil),         // 40: pathmesh.v1.GetHistoryRequest
-	(*ListPathSamplesRequest)(nil),    // 41: pathmesh.v1.ListPathSamplesRequest
-	(*ListRoutesResponse)(nil),        // 42: pathmesh.v1.ListRoutesResponse
-	(*GetHistoryResponse)(nil),        // 43: pathmesh.v1.GetHistoryResponse
-	(*ListPathSamplesResponse)(nil),   // 44: pathmesh.v1.ListPathSamplesResponse
+	(*Setting)(nil),                   // 2: pathmesh.v1.Setting
+	(*RedundancyStatus)(nil),          // 3: pathmesh.v1.RedundancyStatus
+	(*ServiceStatus)(nil),             // 4: pathmesh.v1.ServiceStatus
+	(*EventCounters)(nil),             // 5: pathmesh.v1.EventCounters
+	(*UplinkStatus)(nil),              // 6: pathmesh.v1.UplinkStatus
+	(*PacketCounters)(nil),            // 7: pathmesh.v1.PacketCounters
+	(*PathMeasurements)(nil),          // 8: pathmesh.v1.PathMeasurements
+	(*PathStatus)(nil),                // 9: pathmesh.v1.PathStatus
+	(*ListPeersRequest)(nil),          // 10: pathmesh.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),         // 11: pathmesh.v1.ListPeersResponse
+	(*PeerStatus)(nil),                // 12: pathmesh.v1.PeerStatus
+	(*ListPathsRequest)(nil),          // 13: pathmesh.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),         // 14: pathmesh.v1.ListPathsResponse
+	(*ExplainFlowRequest)(nil),        // 15: pathmesh.v1.ExplainFlowRequest
+	(*ExplainFlowResponse)(nil),       // 16: pathmesh.v1.ExplainFlowResponse
+	(*Candidate)(nil),                 // 17: pathmesh.v1.Candidate
+	(*ListEventsRequest)(nil),         // 18: pathmesh.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 19: pathmesh.v1.ListEventsResponse
+	(*Event)(nil),                     // 20: pathmesh.v1.Event
+	(*FlowMove)(nil),                  // 21: pathmesh.v1.FlowMove
+	(*SecondPathChange)(nil),          // 22: pathmesh.v1.SecondPathChange
+	(*SetUplinkDrainedRequest)(nil),   // 23: pathmesh.v1.SetUplinkDrainedRequest
+	(*SetUplinkDrainedResponse)(nil),  // 24: pathmesh.v1.SetUplinkDrainedResponse
+	(*SetServiceDrainedRequest)(nil),  // 25: pathmesh.v1.SetServiceDrainedRequest
+	(*SetServiceDrainedResponse)(nil), // 26: pathmesh.v1.SetServiceDrainedResponse
+	nil,                               // 27: pathmesh.v1.EventCounters.FlowDecisionsEntry
+	nil,                               // 28: pathmesh.v1.EventCounters.FlowMovesEntry
+	(*PolicyStatus)(nil),              // 29: pathmesh.v1.PolicyStatus
+	(*SiteHealth)(nil),                // 30: pathmesh.v1.SiteHealth
+	(*CopyCounters)(nil),              // 31: pathmesh.v1.CopyCounters
+	(*Quality)(nil),                   // 32: pathmesh.v1.Quality
+	(*Path)(nil),                      // 33: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 34: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 35: pathmesh.v1.Flow
+	(*Route)(nil),                     // 36: pathmesh.v1.Route
+	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 38: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 39: pathmesh.v1.FiveTuple
+	(*ListRoutesRequest)(nil),         // 40: pathmesh.v1.ListRoutesRequest
+	(*GetHistoryRequest)(nil),         // 41: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 42: pathmesh.v1.ListPathSamplesRequest
+	(*ListRoutesResponse)(nil),        // 43: pathmesh.v1.ListRoutesResponse
+	(*GetHistoryResponse)(nil),        // 44: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 45: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
-	5,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
-	4,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
-	3,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
-	28, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
-	2,  // 4: pathmesh.v1.GetStatusResponse.redundancy:type_name -> pathmesh.v1.RedundancyStatus
-	29, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
-	30, // 6: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
-	26, // 7: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	27, // 8: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
-	6,  // 9: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	6,  // 10: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	31, // 11: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
-	32, // 12: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	7,  // 13: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	11, // 14: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	8,  // 15: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	8,  // 16: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	33, // 17: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	34, // 18: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	20, // 19: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	16, // 20: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	35, // 21: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
-	8,  // 22: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	19, // 23: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	36, // 24: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	32, // 25: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	20, // 26: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	37, // 27: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	21, // 28: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
-	8,  // 29: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	8,  // 30: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	38, // 31: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	32, // 32: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
-	38, // 33: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
-	32, // 34: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
-	5,  // 35: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	3,  // 36: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 37: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	9,  // 38: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	12, // 39: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	39, // 40: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
-	14, // 41: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	17, // 42: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	40, // 43: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	41, // 44: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	22, // 45: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	24, // 46: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 47: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	10, // 48: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	13, // 49: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	42, // 50: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
-	15, // 51: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	18, // 52: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	43, // 53: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	44, // 54: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	23, // 55: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	25, // 56: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	47, // [47:57] is the sub-list for method output_type
-	37, // [37:47] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
+	5,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
+	4,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
+	29, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
+	3,  // 4: pathmesh.v1.GetStatusResponse.redundancy:type_name -> pathmesh.v1.RedundancyStatus
+	30, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
+	2,  // 6: pathmesh.v1.GetStatusResponse.settings:type_name -> pathmesh.v1.Setting
+	31, // 7: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
+	27, // 8: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	28, // 9: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	7,  // 10: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	7,  // 11: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	32, // 12: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
+	33, // 13: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	8,  // 14: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	12, // 15: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	9,  // 16: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	9,  // 17: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	34, // 18: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	35, // 19: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	21, // 20: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	17, // 21: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	36, // 22: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
+	9,  // 23: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	20, // 24: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	37, // 25: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	33, // 26: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	21, // 27: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	38, // 28: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	22, // 29: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	9,  // 30: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	9,  // 31: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	39, // 32: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	33, // 33: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	39, // 34: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	33, // 35: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	6,  // 36: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	4,  // 37: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 38: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	10, // 39: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	13, // 40: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	40, // 41: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
+	15, // 42: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	18, // 43: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	41, // 44: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	42, // 45: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	23, // 46: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	25, // 47: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 48: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	11, // 49: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	14, // 50: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	43, // 51: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
+	16, // 52: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	19, // 53: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	44, // 54: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	45, // 55: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	24, // 56: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	26, // 57: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	48, // [48:58] is the sub-list for method output_type
+	38, // [38:48] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2669,13 +2767,13 @@ func file_pathmesh_v1_status_proto_init() {
 	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()
 	file_pathmesh_v1_routes_proto_init()
-	file_pathmesh_v1_status_proto_msgTypes[14].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[15].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),
 	}
-	file_pathmesh_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
 	file_pathmesh_v1_status_proto_msgTypes[16].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[19].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[20].OneofWrappers = []any{
 		(*Event_Version)(nil),
 		(*Event_Uplink)(nil),
 		(*Event_Path)(nil),
@@ -2690,7 +2788,7 @@ func file_pathmesh_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_status_proto_rawDesc), len(file_pathmesh_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

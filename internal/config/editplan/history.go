@@ -44,8 +44,9 @@ func (e Entry) ListOperations() []config.Operation {
 		}
 	}
 	for _, undo := range e.Undo.Operations {
-		// An expiry has no operations of its own, and revoking a site also changes its services.
-		if _, isImplied := undoByKey[undo.Key()]; isImplied && !undo.IsNoOp() && (e.Edit.IsExpiry() || undo.Kind == config.KindService) {
+		// An expiry has no operations of its own, and revoking a site also changes its services and its settings.
+		mayBeImplied := e.Edit.IsExpiry() || undo.Kind == config.KindService || undo.Kind == config.KindSettings
+		if _, isImplied := undoByKey[undo.Key()]; isImplied && !undo.IsNoOp() && mayBeImplied {
 			operations = append(operations, undo.Invert())
 		}
 	}

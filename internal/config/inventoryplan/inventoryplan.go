@@ -34,6 +34,9 @@ func exportWithKeys(current *config.Config) config.InventorySpec {
 		AddressSpace: append([]netip.Prefix{}, addressSpace.AddressSpace...), UnguardedPrefixes: addressSpace.UnguardedPrefixes,
 	}
 	spec.Segments = current.ListSegmentNames(slices.Collect(current.Segments()))
+	if len(current.ListSettings()) > 0 {
+		spec.Settings = current.ExportSettings()
+	}
 	for site := range current.Sites() {
 		spec.Sites = append(spec.Sites, current.ExportSite(site))
 	}
@@ -51,7 +54,7 @@ type Plan struct {
 	OmittedEntries []string
 }
 
-// PlanApply gives each entry of desired exactly its fields. With prune it removes the other sites, services and operators,
+// PlanApply gives each entry of desired exactly its fields. With prune it removes the other sites, services, operators and settings,
 // without revoking their keys, so that a wrong file can be reverted. A hazard that is not allowed is an error.
 func PlanApply(current *config.Config, desired config.InventorySpec, prune bool, allowed []config.Hazard) (Plan, error) {
 	desired.Sites = slices.Clone(desired.Sites)
@@ -144,12 +147,27 @@ func diffInventories(current *config.Config, desired config.InventorySpec, prune
 	diffEntries(d, config.KindSite, existing.Sites, sites, func(spec config.SiteSpec) string { return spec.Name })
 	diffEntries(d, config.KindService, existing.Services, desired.Services, func(spec config.ServiceSpec) string { return spec.Name })
 	diffEntries(d, config.KindOperator, existing.Operators, desired.Operators, func(spec config.OperatorSpec) string { return spec.Name })
+	d.diffSettings(current, desired.Settings)
 	for index := range d.operations {
 		d.operations[index].Changes = config.CollapseUplinkRemovals(unsetEmptyLists(d.operations[index].Changes))
 	}
 	slices.Reverse(d.removals) // services before their sites
 	d.operations = append(d.operations, d.removals...)
 	return d, d.err
+}
+
+// diffSettings follows the sites, which a scope may name.
+func (d *difference) diffSettings(current *config.Config, desired *config.SettingsSpec) {
+	scopes, err := desired.ListScopes()
+	omitted := current.ListOmittedSettings(scopes)
+	if d.prune {
+		scopes = append(scopes, omitted...)
+	} else {
+		for _, entry := range omitted {
+			d.omittedEntries = append(d.omittedEntries, fmt.Sprint(config.KindSettings, " ", entry.Scope))
+		}
+	}
+	d.operations, d.err = append(d.operations, current.DiffSettings(scopes)...), errors.Join(d.err, err)
 }
 
 // unsetEmptyLists modifies changes in place. An edit cannot assign an empty list, which a file writes as [].

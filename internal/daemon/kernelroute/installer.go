@@ -127,6 +127,16 @@ func (i *Installer) Close() {
 	i.filter.Unlock()
 }
 
+// SetOptions replaces the options, of which Site, DeviceName and GuardFile must stay the same. It returns once
+// the guard follows them, or a pass has reported why not. It is safe for concurrent use.
+func (i *Installer) SetOptions(options Options) {
+	i.passMutex.Lock()
+	i.options = options
+	i.passMutex.Unlock()
+	i.runPass(true)
+	i.RequestPass() // for the announced routes
+}
+
 // SetConfig selects the configuration. While isCatchingUp is set, active may be older than
 // one that was installed before, so no prefix is released. It does not block and is safe for concurrent use.
 func (i *Installer) SetConfig(active *config.Config, isCatchingUp bool) {

@@ -3,53 +3,36 @@ package settings
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
-	minTickInterval = 5 * time.Millisecond
-	maxTickInterval = 250 * time.Millisecond
 	// maxSocketPathLength and maxInterfaceNameLength are the kernel's limits, without the terminating zero.
 	maxSocketPathLength    = 107
 	maxInterfaceNameLength = 15
-	minMTU                 = 1280
-	maxMTU                 = 9000
 )
 
 // fileSpec is the file form of Settings.
 type fileSpec struct {
-	KeyFile             string            `yaml:"key_file"`
-	GenesisFile         string            `yaml:"genesis_file"`
-	DataDirectory       string            `yaml:"data_directory"`
-	VersionFile         string            `yaml:"version_file"`
-	RuntimeDirectory    string            `yaml:"runtime_directory"`
-	APISocket           string            `yaml:"api_socket"`
-	HTTPListen          string            `yaml:"http_listen"`
-	Strategy            selector.Strategy `yaml:"strategy"`
-	TickInterval        *units.Duration   `yaml:"tick_interval"`
-	IdleProbeInterval   *units.Duration   `yaml:"idle_probe_interval"`
-	Grants              *bool             `yaml:"grants"`
-	RateControl         *bool             `yaml:"rate_control"`
-	Redundancy          *bool             `yaml:"redundancy"`
-	MeteredCopiesPerDay *units.Size       `yaml:"metered_copies_per_day"`
-	LogLevel            slog.Level        `yaml:"log_level"`
-	LogFormat           string            `yaml:"log_format"`
-	Uplinks             []uplinkSpec      `yaml:"uplinks"`
-	LANs                []lanSpec         `yaml:"lan"`
-	Routes              Routes            `yaml:"routes"`
-	Services            []serviceSpec     `yaml:"services"`
-	Forwarder           Forwarder         `yaml:"forwarder"`
+	config.Settings // Forwarder hides its field of that name
+
+	KeyFile          string            `yaml:"key_file"`
+	GenesisFile      string            `yaml:"genesis_file"`
+	DataDirectory    string            `yaml:"data_directory"`
+	VersionFile      string            `yaml:"version_file"`
+	RuntimeDirectory string            `yaml:"runtime_directory"`
+	APISocket        string            `yaml:"api_socket"`
+	Strategy         selector.Strategy `yaml:"strategy"`
+	Uplinks          []uplinkSpec      `yaml:"uplinks"`
+	LANs             []lanSpec         `yaml:"lan"`
+	Forwarder        Forwarder         `yaml:"forwarder"`
 }
 
 type uplinkSpec struct {
@@ -78,33 +61,18 @@ func Load(path string) (*Settings, error) {
 
 // resolve validates spec, and applies the defaults.
 func (spec *fileSpec) resolve(baseDirectory string) (*Settings, error) {
-	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel, Forwarder: spec.Forwarder}
-	s.DisableGrants = spec.Grants != nil && !*spec.Grants
-	s.DisableRateControl = spec.RateControl != nil && !*spec.RateControl
-	s.DisableRedundancy = spec.Redundancy != nil && !*spec.Redundancy
-	s.MeteredCopyBytesPerDay = convertMeteredCopyCap(spec.MeteredCopiesPerDay)
+	s := &Settings{Strategy: spec.Strategy, Forwarder: spec.Forwarder}
+	s.Forwarder.Device = cmp.Or(spec.Forwarder.Device, DefaultDevice)
+	spec.Settings.Forwarder = config.ForwarderSettings{MTU: spec.Forwarder.MTU, DSCP: spec.Forwarder.DSCP}
 	err := cmp.Or(
 		s.setPaths(spec, baseDirectory),
-		s.setHTTPListen(cmp.Or(spec.HTTPListen, "127.0.0.1:7471")),
-		setInterval(&s.TickInterval, "tick_interval", spec.TickInterval, CheckTickInterval),
-		setInterval(&s.IdleProbeInterval, "idle_probe_interval", spec.IdleProbeInterval, CheckIdleProbeInterval),
-		s.setLogFormat(cmp.Or(spec.LogFormat, "text")),
 		s.setUplinks(spec.Uplinks),
-		s.setServices(spec.Services),
-		s.setForwarder(spec.Forwarder),
+		yamlfile.PrefixPath("forwarder.device", validateInterfaceName(spec.Forwarder.Device)),
 		s.setLANs(spec.LANs),
-		s.setRoutes(spec.Routes),
+		s.setShared(spec.Settings),
 		validateCleartextRoutes(spec.Forwarder.CleartextRoutes),
 	)
 	return s, err
-}
-
-// convertMeteredCopyCap returns Settings.MeteredCopyBytesPerDay for size, which is nil if the file omits it.
-func convertMeteredCopyCap(size *units.Size) int64 {
-	if size == nil {
-		return 0
-	}
-	return cmp.Or(int64(*size), -1)
 }
 
 func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
@@ -145,29 +113,6 @@ func isInsideDirectory(path, directory string) bool {
 	return err == nil && filepath.IsLocal(relativePath)
 }
 
-func (s *Settings) setHTTPListen(text string) (err error) {
-	if !strings.EqualFold(text, "off") {
-		s.HTTPListen, err = parseListenAddress(text)
-	}
-	return yamlfile.PrefixPath("http_listen", err)
-}
-
-func setInterval(target *time.Duration, key string, value *units.Duration, checkValue func(time.Duration) error) error {
-	if value == nil {
-		return nil
-	}
-	*target = value.Duration()
-	return yamlfile.PrefixPath(key, checkValue(*target))
-}
-
-func (s *Settings) setLogFormat(format string) error {
-	s.LogJSON = strings.EqualFold(format, "json")
-	if !s.LogJSON && !strings.EqualFold(format, "text") {
-		return yamlfile.Errorf("log_format", "unknown format %q, expected text or json", format)
-	}
-	return nil
-}
-
 func (s *Settings) setUplinks(specs []uplinkSpec) error {
 	if len(specs) > mesh.MaxUplinks {
 		return yamlfile.Errorf("uplinks", "%d uplinks, expected at most %d", len(specs), mesh.MaxUplinks)
@@ -191,7 +136,7 @@ func (s *Settings) addUplink(spec uplinkSpec) (err error) {
 	}
 	uplink := Uplink{Name: spec.Name, Interface: spec.Interface}
 	if spec.Listen != "" {
-		if uplink.Listen, err = parseListenAddress(spec.Listen); err != nil {
+		if uplink.Listen, err = config.ParseListenAddress(spec.Listen); err != nil {
 			return yamlfile.PrefixPath("listen", err)
 		}
 	}
@@ -201,45 +146,6 @@ func (s *Settings) addUplink(spec uplinkSpec) (err error) {
 	}
 	s.Uplinks = append(s.Uplinks, uplink)
 	return yamlfile.PrefixPath("interface", validateInterfaceName(spec.Interface))
-}
-
-func (s *Settings) setForwarder(forwarder Forwarder) error {
-	s.Forwarder.Device = cmp.Or(forwarder.Device, DefaultDevice)
-	if forwarder.MTU != 0 && (forwarder.MTU < minMTU || forwarder.MTU > maxMTU) {
-		return yamlfile.Errorf("forwarder.mtu", "%d is out of range, expected %d to %d", forwarder.MTU, minMTU, maxMTU)
-	}
-	for index, rule := range forwarder.DSCP {
-		if err := rule.validate(); err != nil {
-			return yamlfile.PrefixPath(yamlfile.IndexPath("forwarder.dscp", index), err)
-		}
-	}
-	return yamlfile.PrefixPath("forwarder.device", validateInterfaceName(forwarder.Device))
-}
-
-// CheckTickInterval returns an error unless a gateway supports interval as its tick.
-func CheckTickInterval(interval time.Duration) error {
-	return checkRange(interval, minTickInterval, maxTickInterval)
-}
-
-// CheckIdleProbeInterval returns an error unless a gateway can probe its idle tunnels at interval.
-func CheckIdleProbeInterval(interval time.Duration) error {
-	return checkRange(interval, probe.MinIdleProbeInterval, probe.MaxIdleProbeInterval)
-}
-
-func checkRange(interval, minInterval, maxInterval time.Duration) error {
-	if interval < minInterval || interval > maxInterval {
-		return fmt.Errorf("%v is out of range, expected %v to %v", interval, minInterval, maxInterval)
-	}
-	return nil
-}
-
-func parseListenAddress(text string) (netip.AddrPort, error) {
-	address, err := netip.ParseAddrPort(text)
-	if err != nil || address.Addr().Zone() != "" {
-		return netip.AddrPort{},
-			fmt.Errorf("invalid address %q, expected an IP address and a port, such as 192.0.2.1:7470 or \"[2001:db8::1]:7470\"", text)
-	}
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
 }
 
 func validateInterfaceName(name string) error {

@@ -34,7 +34,11 @@ func TestLoadAppliesDefaultsHoweverTheFileIsTyped(t *testing.T) {
 		"BOM, CRLF and spaces": "\ufeffdata_directory: ./data/\r\n\r\ntick_interval: 20 ms\r\nlog_format: " +
 			"JSON\r\nlog_level: Info\r\nuplinks:\r\n- name: isp\r\n  listen: 192.0.2.1:7470\r\n",
 	} {
-		if loaded, err := loadText(t, directory, text); err != nil || !reflect.DeepEqual(loaded, expected) {
+		loaded, err := loadText(t, directory, text)
+		if err == nil {
+			loaded.statedFields = nil // One file also states a default.
+		}
+		if err != nil || !reflect.DeepEqual(loaded, expected) {
 			t.Errorf("%s: settings %+v (error %v), expected %+v", name, loaded, err, expected)
 		}
 	}

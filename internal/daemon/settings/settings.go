@@ -1,14 +1,17 @@
-// Package settings defines the local settings file of one gateway. Unlike the
-// mesh configuration, settings are neither versioned nor shared between sites.
+// Package settings defines the local settings file of one gateway, and merges it with the settings in the inventory.
 package settings
 
 import (
 	"log/slog"
 	"net/netip"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -48,6 +51,14 @@ type Settings struct {
 
 	// MeteredCopyBytesPerDay is 0 for the gateway's default, and negative if metered uplinks carry no copies.
 	MeteredCopyBytesPerDay int64
+
+	statedFields []fields.Field // those of config.Settings that the file has
+}
+
+// Routes configures the exchange of routes with a routing daemon, through the kernel's tables.
+type Routes struct {
+	// ImportTable is the ID of the table whose routes the site announces, or 0 for none.
+	ImportTable uint32
 }
 
 // Uplink binds one of the site's inventory uplinks to a local address, an interface or both.
@@ -63,8 +74,8 @@ type Forwarder struct {
 	Device  string `yaml:"device"` // name of the TUN device
 	MTU     int    `yaml:"mtu"`    // of the TUN device; 0 for the forwarder's default
 	// GuardFile holds the prefixes that must not reach an uplink, for the time before the gateway has a current configuration.
-	GuardFile string     `yaml:"guard_file"`
-	DSCP      []DSCPRule `yaml:"dscp"`
+	GuardFile string            `yaml:"guard_file"`
+	DSCP      []config.DSCPRule `yaml:"dscp"`
 
 	CleartextRoutes []CleartextRoute `yaml:"cleartext_routes"`
 }
@@ -87,4 +98,10 @@ func (s *Settings) FindUplink(name string) Uplink {
 		}
 	}
 	return Uplink{}
+}
+
+// HasSameInterfaces reports whether other has the same uplinks, LANs and cleartext routes.
+func (s *Settings) HasSameInterfaces(other *Settings) bool {
+	return slices.Equal(s.Uplinks, other.Uplinks) && reflect.DeepEqual(s.LANs, other.LANs) &&
+		slices.Equal(s.Forwarder.CleartextRoutes, other.Forwarder.CleartextRoutes)
 }

@@ -61,6 +61,8 @@ func (d *decoder) decodeNode(node *yaml.Node, target reflect.Value, path string)
 			target = target.Elem()
 		}
 		switch expectedKind := getNodeKind(target); {
+		case node.Kind == yaml.MappingNode && target.Kind() == reflect.Struct && len(d.getFields(target.Type())) > 0:
+			return d.decodeMapping(node, target, path, map[string]bool{}) // even if the struct also has a text form
 		case node.Kind != expectedKind:
 			return Errorf(path, "found %s, expected %s", kindNames[node.Kind], kindNames[expectedKind])
 		case node.Kind == yaml.ScalarNode:

@@ -8,17 +8,24 @@ import (
 
 // tickClock holds the tick schedule of one thread, and when that thread last ran.
 type tickClock struct {
-	interval                  time.Duration
+	// interval takes the value of nextInterval at each tick.
+	interval, nextInterval    time.Duration
 	nextTickTime, lastRunTime mesh.Time
 }
 
 // newTickClock returns a clock whose first tick is due at now.
 func newTickClock(now mesh.Time, interval time.Duration) tickClock {
-	return tickClock{interval: interval, nextTickTime: now, lastRunTime: now}
+	return tickClock{interval: interval, nextInterval: interval, nextTickTime: now, lastRunTime: now}
+}
+
+// restart changes the interval from the tick at nextTickTime. A sleep until then is no stall under either interval.
+func (c *tickClock) restart(nextTickTime mesh.Time, interval time.Duration) {
+	c.interval, c.nextInterval, c.nextTickTime = max(c.interval, interval), interval, nextTickTime
 }
 
 // startTick skips the ticks that were missed, and returns the scheduled time of the latest that is due.
 func (c *tickClock) startTick(now mesh.Time) (tickTime mesh.Time) {
+	c.interval = c.nextInterval
 	tickTime = now.Add(-(now.Sub(c.nextTickTime) % c.interval))
 	c.nextTickTime = tickTime.Add(c.interval)
 	return tickTime

@@ -55,6 +55,9 @@ func New(now mesh.Time, options Options) *Budget {
 	return b
 }
 
+// SetBytesPerDay replaces Options.BytesPerDay. What the day has used still counts.
+func (b *Budget) SetBytesPerDay(bytesPerDay int64) { b.bytesPerDay = max(bytesPerDay, 0) }
+
 // Charge counts wireSize bytes on a metered uplink.
 func (b *Budget) Charge(uplink mesh.UplinkIndex, wireSize int64) {
 	// The probes that the promises need go on beyond the limit. Counting them would only cause writes.

@@ -31,6 +31,7 @@ type Host struct {
 	Problems *readiness.Tracker
 	History  *history.Store
 	Copies   *CopyAccounting
+	Settings Settings // may be nil
 }
 
 // Drains stores and applies an operator's drains.
@@ -116,6 +117,7 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		}
 	}
 	s.addHistoryStatus(response)
+	response.Settings = encodeSettings(s.host.Settings)
 	var messages []string
 	for _, problem := range s.listProblems(now, g, status) {
 		messages = append(messages, problem.Message)
