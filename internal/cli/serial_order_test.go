@@ -32,7 +32,7 @@ type modelState struct {
 	// Each round begins with a site, a service and an operator named "old", a removed prefix and an unconfirmed edit.
 	hasOldSite, hasOldService, hasOldOperator, isOperatorReadOnly   bool
 	hasNewSite, hasNewService, hasRemovedPrefix, hasUnconfirmedEdit bool
-	hasUnguardedPrefix                                              bool
+	hasUnguardedPrefix, hasSetting, hasSegment                      bool
 }
 
 func readModelState(version *config.Config) modelState {
@@ -44,7 +44,8 @@ func readModelState(version *config.Config) modelState {
 		hasOldSite: version.SiteByName("old") != nil, hasOldService: version.ServiceByName("old") != nil,
 		hasNewSite: version.SiteByName("new") != nil, hasNewService: version.ServiceByName("new") != nil,
 		hasRemovedPrefix: len(version.RemovedPrefixes()) > 0, hasUnconfirmedEdit: len(version.UnconfirmedEdits()) > 0,
-		hasUnguardedPrefix: len(version.AddressSpace().UnguardedPrefixes) > 0,
+		hasUnguardedPrefix: len(version.AddressSpace().UnguardedPrefixes) > 0, hasSetting: len(version.ListSettings()) > 0,
+		hasSegment: len(version.ExportSegments()) > 0,
 	}
 	for _, operator := range version.Operators() {
 		if operator.Name == "old" {
@@ -110,7 +111,7 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 		newUnconditionalCommand(fmt.Sprint("policy rollback ", base.Version-1), func(state *modelState) {
 			state.order, state.priority, state.capacityMbit, state.failoverSeconds = "abcd", 1, initial.capacityMbit, initial.failoverSeconds
 			state.replicaCapacityMbit, state.hasOldService, state.hasNewSite, state.hasNewService = initial.replicaCapacityMbit, true, false, false
-			state.hasUnguardedPrefix = initial.hasUnguardedPrefix
+			state.hasUnguardedPrefix, state.hasSetting, state.hasSegment = initial.hasUnguardedPrefix, initial.hasSetting, initial.hasSegment
 		}),
 		newUnconditionalCommand("inventory apply -f "+inventoryFile, func(state *modelState) { state.failoverSeconds = 1 + unique }),
 		newUnconditionalCommand("site import --update "+siteFile, func(state *modelState) { state.capacityMbit = 1000 + unique }),
@@ -149,6 +150,22 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 		}},
 		{"address-space remove --unguarded 10.98.0.0/24", func(state *modelState) bool {
 			state.hasUnguardedPrefix = false
+			return state.featureLevel == 5
+		}},
+		{"segment add guests", func(state *modelState) bool {
+			state.hasSegment = !state.hasSegment
+			return state.hasSegment && state.featureLevel == 5
+		}},
+		{"segment delete guests", func(state *modelState) bool {
+			state.hasSegment = !state.hasSegment
+			return !state.hasSegment
+		}},
+		{"settings set grants=false", func(state *modelState) bool {
+			state.hasSetting = true
+			return state.featureLevel == 5
+		}},
+		{"settings unset grants", func(state *modelState) bool {
+			state.hasSetting = false
 			return state.featureLevel == 5
 		}},
 		newUnconditionalCommand(fmt.Sprint("edit confirm ", base.UnconfirmedEdits()[0].Version),

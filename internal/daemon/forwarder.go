@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -76,7 +77,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	return nil
 }
 
-func convertDSCPRules(specs []config.DSCPRule) (rules []forwarder.DSCPRule) {
+func convertDSCPRules(specs []settings.DSCPRule) (rules []forwarder.DSCPRule) {
 	for _, spec := range specs {
 		rules = append(rules, forwarder.DSCPRule{Carrier: spec.Carrier, Priorities: spec.Priorities, DSCP: *spec.Value})
 	}
