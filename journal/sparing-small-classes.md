@@ -39,6 +39,29 @@ and the share that yields grows until the queue responds.
 
 `newCongestedNetwork` checked that the smallest sender had a limit before a test began. That sender is now spared, so it checks the largest.
 
+## Limits for impairments that are no congestion
+
+Rate limits were 15% of the suite's avoidable time, and 86% in `futile-degradation`. There a step of the delay with random loss looked like a full buffer, and each path to which
+flows moved later repeated the test. Cells are the percentage of all flow time under a rate limit: simulated, 40 gateways, six tuning seeds. `excess-demand` varies between 1.8 and 2.7 by chance.
+
+| Variant | `futile-degradation` | `slow-drift` | `light-trunk-loss` | `handovers` | `cellular-failover` | `excess-demand` |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 1.66 | 0.41 | 0.07 | 0.10 | 0.07 | 2.72 |
+| New paths inherit a rejection; loss does not make all yield; escalation five times slower | 1.37 | 0.26 | 0.07 | 0.10 | 0.03 | 1.76 |
+| The first two, and steps of the delay become the baseline | 0.80 | 0.15 | 0.06 | 0.07 | 0.03 | 2.71 |
+| **Inherited rejections, steps, a narrow first test of loss without a queue, and exempt interactive classes** | 0.97 | 0.10 | 0.03 | 0.05 | 0.01 | 2.75 |
+
+Over eight families the last row has 0.88 of the avoidable time of all flows, and the same critical time. Each mechanism has a test in `impairment_test.go` that fails without the change.
+
+These failed the tests of real congestion, and were dropped:
+
+| Attempt | Result |
+|---|---|
+| Loss never makes all classes yield | With half of a link foreign, it stayed congested for 22 of 60 s |
+| That, with slower escalation | 55 of 60 s |
+| That, and sparing again at 12% a second | A policer lost packets for 50 of 60 s |
+| Exempting a small load wherever few paths report | Behind a 20 ms buffer, few of 50 paths report at a time, and the link was bad for 38 of 60 s. The exemption now ends for a congested risk group |
+
 ## What stands in the way
 
-Flows between branches across a full trunk get no ranks from a hub, and loss makes every class yield. A step of the delay is still tested as a queue.
+Flows between branches across a full trunk get no ranks from a hub. A delay that grows slowly for other reasons is tested as a queue, for 0.4 s at every 20 ms.

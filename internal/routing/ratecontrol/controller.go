@@ -237,7 +237,7 @@ func (c *Controller) Tick(now mesh.Time) {
 	c.inboundLoads, c.outboundLoads = [mesh.MaxUplinks]classLoads{}, [mesh.MaxUplinks]classLoads{}
 	c.paths = slices.DeleteFunc(c.paths, func(state *pathState) bool { return !c.updateMembership(now, state) })
 	for _, group := range c.groups {
-		group.summarizeMembers()
+		group.summarizeMembers(now)
 	}
 	for _, state := range c.paths {
 		c.adjustLimits(now, elapsedTime, state)
@@ -321,7 +321,7 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 }
 
 func (c *Controller) rankClasses(loads *[mesh.MaxUplinks]classLoads, state *pathState) wire.YieldRanks {
-	return loads[state.path.Local].rankClasses(&state.load.Rates, hashSites(c.options.Site, state.path.Site))
+	return loads[state.path.Local].rankClasses(&state.load.Rates, hashSites(c.options.Site, state.path.Site), c.findHarmlessRate(state))
 }
 
 func (c *Controller) resetLimits(state *pathState) {

@@ -64,6 +64,8 @@ type detector struct {
 	delayedCount, lossyCount int       // the consecutive periods above onsetDelay, and with loss
 
 	standingDuration time.Duration // for which the queue has exceeded onsetDelay
+	rise             delayRise
+	stalls           stallFilter
 
 	episode      episode
 	experiment   experiment
@@ -72,10 +74,20 @@ type detector struct {
 	verdict            wire.CongestionReport
 	unsentVerdictCount int
 
+	// rejected is the path's own latest rejection, and inherited that of its risk groups if it applies.
+	rejected, inherited rejection
+
 	toleratedLoss     float64
 	toleratedDelay    time.Duration // does not begin an episode
 	toleranceEndTime  mesh.Time
 	toleranceDuration time.Duration
+}
+
+// rejection is the delay and the loss that did not respond to an experiment.
+type rejection struct {
+	time       mesh.Time
+	queueDelay time.Duration
+	loss       float64
 }
 
 // episode is the time in which a path is reported. The zero value has ended.
@@ -105,6 +117,7 @@ func (d *detector) mayBePoliced(now mesh.Time) bool {
 func (d *detector) evaluatePeriod(latest period, probeFloor *windowedMinimum, group groupState) (wire.CongestionReport, bool) {
 	now := latest.endTime
 	report := wire.CongestionReport{Period: latest.duration, PreviousQueueDelay: d.queueDelay}
+	d.adoptRejection(latest, probeFloor)
 	isQueueOnset, isLossOnset := d.addPeriod(latest, probeFloor)
 	report.QueueDelay = d.queueDelay
 
@@ -134,6 +147,29 @@ func (d *detector) evaluatePeriod(latest period, probeFloor *windowedMinimum, gr
 	}
 	report.ExperimentID, d.unsentVerdictCount, d.experiment.wasReported = d.experimentID, 0, true
 	return report, true
+}
+
+// adoptRejection tolerates the inherited loss, and takes a delay that is no higher than the inherited one as the baseline.
+func (d *detector) adoptRejection(latest period, probeFloor *windowedMinimum) {
+	if d.inherited.time == 0 {
+		return
+	}
+	if d.inherited.loss > d.toleratedLoss {
+		d.toleratedLoss, d.toleranceEndTime = d.inherited.loss, max(d.toleranceEndTime, d.inherited.time.Add(minToleranceDuration))
+	}
+	if latest.delayCount > 0 && probeFloor.hasSamples(latest.endTime) &&
+		scaleDuration(probeFloor.getExcess(latest.meanTransit)-3*latest.deviation, progressFactor) <= d.inherited.queueDelay {
+		d.resetBaselines(probeFloor)
+	}
+}
+
+// resetBaselines takes the present delay as that of empty queues. probeFloor may be nil.
+func (d *detector) resetBaselines(probeFloor *windowedMinimum) {
+	d.baseline, d.floor = windowedMinimum{}, windowedMinimum{}
+	d.queueDelay, d.delayedCount, d.standingDuration = 0, 0, 0
+	if probeFloor != nil {
+		*probeFloor = windowedMinimum{}
+	}
 }
 
 func (d *detector) hasOnsetLoss() bool { return d.loss.getBound(-1) > d.toleratedLoss+onsetLoss }
@@ -207,6 +243,9 @@ func (d *detector) takeVerdict() (verdict wire.CongestionReport, isDue bool) {
 func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isQueueOnset, isLossOnset bool) {
 	previousDelay := d.queueDelay
 	d.noise = d.updateQueueDelay(latest, probeFloor)
+	if d.rise.addPeriod(latest, d.packetRate, previousDelay, d.queueDelay, d.noise) && !d.isCongested(latest.endTime) {
+		d.resetBaselines(probeFloor)
+	}
 	d.updateLoss(latest)
 	hasSurged := d.updatePacketRate(latest)
 	isGrowing := d.queueDelay > previousDelay+d.noise
@@ -304,15 +343,14 @@ func (d *detector) finishExperiment(now mesh.Time, probeFloor *windowedMinimum) 
 		d.loss.add(finished.early)
 		d.toleratedLoss = d.loss.getBound(1.5)
 	}
+	if finished.wasReported {
+		d.rejected = rejection{time: now, queueDelay: d.queueDelay, loss: d.toleratedLoss}
+	}
 	if finished.wasDelayed {
 		if !finished.wasLossy && finished.maxQueueDelay <= maxToleratedDelay {
 			d.toleratedDelay = max(d.toleratedDelay, finished.maxQueueDelay)
 		}
-		d.baseline, d.floor = windowedMinimum{}, windowedMinimum{}
-		d.queueDelay, d.delayedCount, d.standingDuration = 0, 0, 0
-		if probeFloor != nil {
-			*probeFloor = windowedMinimum{}
-		}
+		d.resetBaselines(probeFloor)
 	}
 	d.rejectExperiment(now, &finished, verdictCount)
 }

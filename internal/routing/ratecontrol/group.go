@@ -37,6 +37,9 @@ type riskGroup struct {
 	load                                     priorityRates
 
 	inboundLoss pooledLoss
+	rejection   rejection // the latest of any member
+
+	congestionEndTime mesh.Time // episodeTimeout after it was last congested in either direction
 
 	// The results of the latest step.
 	inboundState           groupState
@@ -84,11 +87,27 @@ func (s *pathState) poolLoss(latest *period) (worst groupState) {
 		}
 		worst = max(worst, group.inboundState)
 	}
+	s.shareRejection(latest.endTime, worst)
 	// A path that loses more than its group has a bottleneck of its own.
 	if own.getBound(-1.5) > latest.getBound(0) {
 		latest.lossCount = own
 	}
 	return worst
+}
+
+// shareRejection passes the verdicts of the path to its groups, and theirs to a path whose data has just begun. Flows would
+// otherwise be limited again on each further path that crosses the same fault. A congested group may hold a false verdict.
+func (s *pathState) shareRejection(now mesh.Time, state groupState) {
+	isNew := now.Sub(s.detector.silenceEndTime) <= 2*maxPeriod
+	s.detector.inherited = rejection{}
+	for _, group := range s.groups {
+		if s.detector.rejected.time > group.rejection.time {
+			group.rejection = s.detector.rejected
+		}
+		if isNew && state == groupHealthy && group.rejection.time > max(s.detector.inherited.time, now.Add(-minToleranceDuration)) {
+			s.detector.inherited = group.rejection
+		}
+	}
 }
 
 // vote counts the members of a group that are congested in one direction.
@@ -133,7 +152,7 @@ func (g *riskGroup) addMember(now mesh.Time, member *pathState) {
 	}
 }
 
-func (g *riskGroup) summarizeMembers() {
+func (g *riskGroup) summarizeMembers(now mesh.Time) {
 	g.inboundState, g.outboundSignal = groupHealthy, signal{}
 	if g.inbound.takeResult() {
 		g.inboundState = groupCongested
@@ -145,6 +164,9 @@ func (g *riskGroup) summarizeMembers() {
 	if silentCount := g.outbound.memberCount - g.outbound.congestedCount; g.outbound.takeResult() {
 		slices.SortFunc(g.signals, compareSignals)
 		g.outboundSignal = g.signals[(len(g.signals)-silentCount-1)/2]
+	}
+	if g.inboundState != groupHealthy || g.outboundSignal != (signal{}) {
+		g.congestionEndTime = now.Add(episodeTimeout)
 	}
 	g.signals, g.outboundLoad, g.load = g.signals[:0], g.load, priorityRates{}
 }

@@ -177,9 +177,14 @@ func (u *usage) addReading(readTime mesh.Time, bytes mesh.SentBytes) {
 		}
 		// A short transfer has ended when its report arrives, and the limit must start from its rate.
 		// TCP also pauses for a round trip after a loss, so a rate falls gradually.
-		if previous := u.rates[priority]; rate >= previous {
+		// A stall of the link stops TCP altogether, and a report that the link has held arrives at its end.
+		previous, holdDuration := u.rates[priority], 2*minFeedbackDelay
+		if rate < previous/stalledRateDivisor {
+			holdDuration = maxStallDuration
+		}
+		if rate >= previous {
 			u.rates[priority], u.peakTimes[priority] = rate, readTime
-		} else if float64(previous) < minIdleRate || readTime.Sub(u.peakTimes[priority]) > 2*minFeedbackDelay {
+		} else if float64(previous) < minIdleRate || readTime.Sub(u.peakTimes[priority]) > holdDuration {
 			u.rates[priority] = (rate + previous) / 2
 		}
 	}

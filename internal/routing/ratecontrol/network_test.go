@@ -28,6 +28,7 @@ type link struct {
 	buffer, addedDelay, jitter time.Duration
 	randomLoss                 float64
 	backlog                    time.Duration
+	stallEndTime               time.Duration // until when it holds all packets, reports included
 }
 
 type packet struct {
@@ -121,7 +122,7 @@ func (n *network) SetRateLimits(mesh.Path, mesh.RateLimits) {}
 func (n *network) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []byte) bool {
 	n.reportCount++
 	if !n.dropsReports {
-		n.reports = append(n.reports, delayedReport{n.now + propagationDelay, path.Site, slices.Clone(message)})
+		n.reports = append(n.reports, delayedReport{max(n.now+propagationDelay, n.stallEndTime), path.Site, slices.Clone(message)})
 	}
 	return true
 }
@@ -171,7 +172,7 @@ func (n *network) transferPackets(s *sender, loss float64) {
 	for number := firstNumber; number < uint32(s.position); number++ {
 		if n.random.Float64() >= loss {
 			delay := propagationDelay + n.addedDelay + n.backlog + scaleDuration(n.jitter, n.random.NormFloat64())
-			s.inFlight = append(s.inFlight, packet{number, n.now, n.now + delay})
+			s.inFlight = append(s.inFlight, packet{number, n.now, max(n.now+delay, n.stallEndTime)})
 		}
 	}
 	s.inFlight = slices.DeleteFunc(s.inFlight, func(sent packet) bool {

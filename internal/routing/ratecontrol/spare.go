@@ -3,8 +3,10 @@ package ratecontrol
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -27,9 +29,12 @@ const (
 	fastRelaxationRate, slowRelaxationRate = 0.7, 0.03
 	maxTransientDuration                   = 1200 * time.Millisecond
 	// A class of up to maxThinRate is a few packets a second, and yields last.
-	// It never does if all such classes have under maxThinShare of what can yield.
+	// It never does if all such classes have under maxThinShare of what can yield. The same holds for them and the interactive classes together.
 	maxThinRate  = 64 * units.Kbit
 	maxThinShare = 0.1
+	// Those two kinds build no queue while they have under maxHarmlessShare of a line's stated capacity, and under maxHarmlessRate.
+	maxHarmlessShare = 0.05
+	maxHarmlessRate  = 512 * units.Kbit
 
 	// The size buckets of classes double from smallestBucketRate.
 	smallestBucketRate = 32 * units.Kbit
@@ -39,8 +44,8 @@ const (
 // classLoads sums the classes of the paths on one local uplink that meet a queue or loss in one direction.
 type classLoads struct {
 	rates [mesh.PriorityCount][bucketCount]units.Rate
-	// total includes the critical priorities, unlike the other two.
-	total, limitable, thin units.Rate
+	// total includes the critical priorities, unlike the others. sparable has the interactive classes and the thin ones.
+	total, limitable, thin, sparable units.Rate
 }
 
 func findBucket(rate units.Rate) int {
@@ -57,12 +62,32 @@ func (l *classLoads) addPath(rates *priorityRates) {
 		if priority >= firstLimitedPriority && rate <= maxThinRate {
 			l.thin += rate
 		}
+		if priority >= firstLimitedPriority && isSparable(priority, rate) {
+			l.sparable += rate
+		}
 	}
 }
 
+func isSparable(priority int, rate units.Rate) bool {
+	return rate <= maxThinRate || priority <= policy.LowestInteractivePriority
+}
+
+// findHarmlessRate returns the load that cannot congest the path of state. It is 0 if other paths may add to that
+// load: towards a hub, and across a link that has lately been congested.
+func (c *Controller) findHarmlessRate(state *pathState) units.Rate {
+	active, path := c.options.Config, state.path
+	isShared := slices.ContainsFunc(state.groups, func(group membership) bool { return c.stepTime < group.congestionEndTime })
+	if isShared || !active.HasPath(c.options.Site, path) || active.MayHaveManyPeers(path.Site) {
+		return 0
+	}
+	local, remote := &active.Site(c.options.Site).Uplinks[path.Local], &active.Site(path.Site).Uplinks[path.Remote]
+	return min(units.Rate(maxHarmlessShare*float64(min(local.Capacity, remote.Capacity))), maxHarmlessRate)
+}
+
 // rankClasses returns the position of each class of a path in the order of yielding. tieBreak, from 0 to 1, orders the classes of one bucket.
-func (l *classLoads) rankClasses(rates *priorityRates, tieBreak float64) (ranks wire.YieldRanks) {
-	var lowerLoad units.Rate
+// harmlessRate is the result of findHarmlessRate.
+func (l *classLoads) rankClasses(rates *priorityRates, tieBreak float64, harmlessRate units.Rate) (ranks wire.YieldRanks) {
+	lowerLoad, negligibleRate := units.Rate(0), units.Rate(maxThinShare*float64(l.limitable))
 	for priority := mesh.PriorityCount - 1; priority >= firstLimitedPriority; priority-- {
 		rate, precedingLoad := rates[priority], float64(lowerLoad)
 		for bucket, bucketRate := range l.rates[priority] {
@@ -75,7 +100,7 @@ func (l *classLoads) rankClasses(rates *priorityRates, tieBreak float64) (ranks 
 		}
 		switch {
 		case rate == 0:
-		case rate <= maxThinRate && float64(l.thin) < maxThinShare*float64(l.limitable):
+		case rate <= maxThinRate && l.thin < negligibleRate, isSparable(priority, rate) && max(l.sparable, rate) < max(negligibleRate, harmlessRate):
 			ranks[priority] = wire.YieldRankExempt
 		case rate <= maxThinRate:
 			ranks[priority] = wire.NewYieldRank(1)
@@ -114,6 +139,10 @@ func (s *yieldingShare) update(now mesh.Time, elapsedTime time.Duration, congest
 	isHarmful := congestion.queueDelay > delayTargets[firstLimitedPriority] || congestion.loss > 0
 	if quietDuration > minFeedbackDelay || !isHarmful || congestion.growth < -backoffShare {
 		s.persistenceTime = now
+	}
+	// Loss without a queue is more often random than a policer's, and shows the size of the overload if there is one.
+	if congestion.loss > 0 && congestion.queueDelay <= lowestDelayTarget && now.Sub(s.startTime) < lossResponseTimeout {
+		return
 	}
 	if feedbackDelay := minFeedbackDelay + 2*congestion.queueDelay; now.Sub(s.persistenceTime) > feedbackDelay {
 		s.value = min(s.value+elapsedTime.Seconds()/feedbackDelay.Seconds(), maxYieldingShare)
