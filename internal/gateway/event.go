@@ -43,6 +43,9 @@ func (d *dispatcher) HandlePathChange(change shard.PathChange) {
 	if change.IsNeededLocally {
 		d.steering.HandleStateChange(change.Path)
 	}
+	if change.State == probe.StateAlive {
+		d.groups.HandlePeerReady(change.Time, change.Path.Site)
+	}
 	kinds := [...]EventKind{probe.StateAlive: EventPathRecovered, probe.StateDown: EventPathDown, probe.StateFailed: EventPathFailed}
 	// A path that has never delivered neither fails nor recovers.
 	if kind := kinds[change.State]; kind != "" && change.HasDelivered {

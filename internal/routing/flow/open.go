@@ -128,7 +128,18 @@ func (t *Table) decideFlow(now mesh.Time, flow *Flow, kind EventKind) (info Info
 	class := open.key.class
 	class.MayHaveSecondPath = flow.mayHaveSecondPath
 	decision := t.selectPlacement(now, class, flow.decisionTime)
-	if open.isQuerying && t.awaitsAnswer(now, flow, decision) || decision.Reason == mesh.ReasonPending {
+	if open.isQuerying && t.awaitsAnswer(now, flow, decision) {
+		return Info{}, false
+	}
+	if open.holder != nil {
+		if isConfirmed, mustWait := t.confirmHolder(now, open.holder); isConfirmed {
+			open.key.urgency = mesh.Urgent
+			return t.completeOpen(now, flow, open.holder.Group, Event{Kind: kind, IsRestored: true}, 0), true
+		} else if mustWait {
+			return Info{}, false
+		}
+	}
+	if decision.Reason == mesh.ReasonPending {
 		return Info{}, false
 	}
 	placement := pathgroup.Placement{Decision: decision, Urgency: open.key.urgency, IsForMember: true, MayBeMove: open.mayBeHeld}

@@ -13,6 +13,7 @@ type pendingOpen struct {
 	key        pendingKey
 	classify   Classifier // may be nil
 	isQuerying bool       // see restore.go
+	holder     *Group     // in which a site holds it, as far as its query has shown
 	mayBeHeld  bool       // its query has ended without the answer of some site
 }
 

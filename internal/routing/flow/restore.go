@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -11,9 +13,16 @@ import (
 
 // After a reboot, a client opens its tuples again. The remote site may still hold such a flow, and placing it on
 // another path would be a change (P5), or at another site a reset. So the flow waits for a query by its tuple.
+//
+// A site that the flow has left may hold it too, if the close was lost. So unless every site of a service
+// could answer, taking the holder's paths may be a change, and needs all that a decision needs.
 
-// maxQueryTime bounds the wait for a site that has a live path, and still does not answer.
-const maxQueryTime = 30 * time.Second
+const (
+	// maxQueryTime bounds the wait for a site that has a live path, and still does not answer.
+	maxQueryTime = 30 * time.Second
+	// holderTestTimeout is how long a flow waits for a round trip on the paths that a site holds it on. P5 calls that silence a failure.
+	holderTestTimeout = 1300 * time.Millisecond
+)
 
 // startQuery asks the sites that may hold a pending flow, if there are any.
 func (t *Table) startQuery(now mesh.Time, flow *Flow) {
@@ -37,26 +46,24 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 		return true
 	}
 	sites = slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return !t.groups.MayBeForgotten(now, site) })
-	if group == nil {
-		mustWait := decision.Reason == mesh.ReasonPending
-		for _, site := range sites {
-			mustWait = t.mayAnswer(now, site, flow, decision) || mustWait
-		}
-		if mustWait {
-			return true
-		}
+	mustWait := decision.Reason == mesh.ReasonPending
+	if t.setHolder(now, flow, getGroup(group)) {
+		mustWait = false
+		_ = t.groups.TestPaths(now, group) // confirmHolder needs the result.
+	}
+	for _, site := range sites {
+		mustWait = t.isSiteLive(now, site) || t.awaitsSilentSite(now, site, flow, decision) || mustWait
+	}
+	if mustWait {
+		return true
 	}
 	t.groups.EndQuery(now, key)
-	flow.pending.mayBeHeld = len(sites) > 0
+	flow.pending.mayBeHeld = len(sites) > 0 || flow.pending.holder != nil
 	return flow.pending.isQuerying
 }
 
-// mayAnswer reports whether site is live, or is a site of the service of flow that has not yet been silent for its failover delay.
-func (t *Table) mayAnswer(now mesh.Time, site mesh.SiteID, flow *Flow, decision mesh.Decision) bool {
-	if t.isSiteLive(now, site) {
-		delete(t.silenceTimes, site)
-		return true
-	}
+// awaitsSilentSite reports whether flow waits for a site of its service that has no live path.
+func (t *Table) awaitsSilentSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision mesh.Decision) bool {
 	if t.isCatchingUp { // Nothing searches for the site yet.
 		t.silenceTimes[site] = now
 	} else if t.silenceTimes[site] == 0 {
@@ -78,12 +85,37 @@ func (t *Table) handleAnswer(now mesh.Time, answer *pathgroup.Answer, group *Gro
 	}
 	switch flow := t.pending.byTuple[TupleKey(answer.Key)]; {
 	case flow == nil || !flow.pending.isQuerying:
-	case group != nil && group.IsOwned && group.isRestored:
+	case t.setHolder(now, flow, group) && !answer.IsIncomplete && (!answer.HasLostState || group.Destination.Service == 0):
 		t.addArrival(now, arrival{kind: arrivalAnswer, flow: flow, group: group})
 	default:
-		flow.pending.isQuerying, flow.pending.mayBeHeld = false, answer.IsIncomplete
+		flow.pending.isQuerying, flow.pending.mayBeHeld = false, answer.IsIncomplete || flow.pending.holder != nil
 		t.pending.hasBacklog, t.deadline = true, now
 	}
+}
+
+// setHolder reports whether group, which may be nil, is an owned one of an earlier process, and then notes that a site holds flow in it.
+func (t *Table) setHolder(now mesh.Time, flow *Flow, group *Group) bool {
+	if group == nil || !group.IsOwned || !group.isRestored {
+		return false
+	}
+	if flow.pending.holder != group {
+		flow.pending.holder, flow.pending.key.class.FormerSite = group, group.Site()
+		group.testTime = cmp.Or(group.testTime, now)
+	}
+	return true
+}
+
+// confirmHolder reports whether a decision at now may put a flow in group. If not, mustWait means that it may soon.
+func (t *Table) confirmHolder(now mesh.Time, group *Group) (isConfirmed, mustWait bool) {
+	if t.isCatchingUp {
+		group.testTime = now
+		return false, true
+	}
+	err := t.groups.ConfirmAdoption(now, group.Group)
+	if err == nil {
+		group.testTime = now
+	}
+	return err == nil, errors.Is(err, pathgroup.ErrNoRoundTrip) && now.Sub(group.testTime) < holderTestTimeout
 }
 
 // restoreFlow puts a pending flow in the group that the remote site holds it in. That is no decision, so it needs no measurement.
@@ -91,7 +123,7 @@ func (t *Table) restoreFlow(now mesh.Time, flow *Flow, group *Group) {
 	if flow.pending == nil {
 		return
 	}
-	flow.pending.isQuerying, t.pending.hasBacklog = false, true
+	flow.pending.isQuerying, flow.pending.holder, t.pending.hasBacklog = false, nil, true
 	if !group.IsClosed() && t.findActiveDenial(flow) == nil {
 		flow.pending.key.urgency = mesh.Urgent
 		t.completeOpen(now, flow, group.Group, Event{Kind: EventDecided, IsRestored: true}, 0)

@@ -1,6 +1,8 @@
 package pathgroup
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -37,6 +39,27 @@ func (t *Table) adoptGroup(now mesh.Time, record *wire.GroupRecord) {
 		decision.Epoch = state.Epoch + 1
 		t.commitDecision(now, group, decision, EventChanged)
 	}
+}
+
+// TestPaths probes each path of an owned group that has no round trip for P3, and then returns ErrNoRoundTrip.
+func (t *Table) TestPaths(now mesh.Time, group *Group) error {
+	return t.checkAddedPaths(now, slices.Collect(group.Paths.ListFlowPaths()), true)
+}
+
+// ConfirmAdoption makes the paths of an adopted group a decision of the active version, if that keeps P2 and P3.
+// A site that returns a later epoch of the group then no longer takes it over. The errors are those of MoveGroup.
+func (t *Table) ConfirmAdoption(now mesh.Time, group *Group) error {
+	if group.isClosed {
+		return ErrInvalidMove
+	}
+	for path := range group.Paths.ListFlowPaths() {
+		if !t.permitsPath(group, path) {
+			return ErrNotPermitted
+		}
+	}
+	err := t.TestPaths(now, group)
+	group.isAdopted = group.isAdopted && err != nil
+	return err
 }
 
 func newClass(state *wire.GroupState, mayHaveSecondPath bool) Class {

@@ -50,7 +50,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 }
 
 // These are twice the times that the move of a group, and the event of one of its members, take on an idle core.
-const moveDurationPerGroup, moveDurationPerMember = 8 * time.Microsecond, time.Microsecond
+const moveDurationPerGroup, moveDurationPerMember = 8 * time.Microsecond, 2 * time.Microsecond
 
 // estimateMoveDuration returns the time for a failover of all owned flows, which may share the failed uplink.
 func (s *Steering) estimateMoveDuration() time.Duration {
