@@ -31,7 +31,7 @@ func (d *daemon) openConnectionMemory() (conntrack.Options, error) {
 			return conntrack.Options{}, err
 		}
 	}
-	format := fmt.Sprintf("%s of site %d in mesh %x", conntrack.MemoryFormat, d.site, d.genesis.Digest())
+	format := fmt.Sprintf("%s of site %d in mesh %x", conntrack.MemoryFormat, d.site, d.genesis.MeshID)
 	memory, err := mappedfile.Open(path, format, conntrack.ComputeMaxBlockCount(capacity))
 	if err != nil {
 		return conntrack.Options{}, fmt.Errorf("open the connections: %w", err)
@@ -42,5 +42,5 @@ func (d *daemon) openConnectionMemory() (conntrack.Options, error) {
 		}
 	})
 	cookieKey, err := hkdf.Key(sha256.New, d.key[:], nil, "pathmesh connection cookie", sha256.Size)
-	return conntrack.Options{Memory: memory, Capacity: capacity, CookieKey: cookieKey, HasLostState: !memory.IsRestored() && !d.isNewMesh}, err
+	return conntrack.Options{Memory: memory, Capacity: capacity, CookieKey: cookieKey, HasLostState: !memory.IsRestored()}, err
 }

@@ -42,7 +42,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	codec, adapter := datapath.NewCodec(d.site), legacy.NewPacketAdapter(clock.Read, d.loop.Wake)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnDenial: d.loop.PublishDenial, Adapter: adapter,
+		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
@@ -51,6 +51,8 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+		// A first start in a new mesh has had no connection to lose.
+		connections.HasLostState = connections.HasLostState && (!d.isNewMesh || !g.ConfigPlane().HasLostData())
 		dataPlane.Attach(now, g.Flows(), g.Shards(), connections)
 		d.importLegacyConnections(now, dataPlane.Connections())
 		g.Flows().SetForwarder(dataPlane)

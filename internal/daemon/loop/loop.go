@@ -38,10 +38,10 @@ type Loop struct {
 	poller  *poller
 	stopped chan struct{}
 
-	flowSubscribers   subscriberList[func(flow.Event)]
-	denialSubscribers subscriberList[func(flow.Event)]
-	eventSubscribers  subscriberList[func(gateway.Event)]
-	flushSubscribers  subscriberList[Task]
+	flowSubscribers      subscriberList[func(flow.Event)]
+	forwarderSubscribers subscriberList[func(flow.Event)]
+	eventSubscribers     subscriberList[func(gateway.Event)]
+	flushSubscribers     subscriberList[Task]
 
 	// wakeupMutex is held during a wake-up, and is locked before mutex. It also guards the poller's timer.
 	wakeupMutex sync.Mutex

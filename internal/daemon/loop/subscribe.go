@@ -20,9 +20,9 @@ func (l *Loop) SubscribeEvents(handler func(gateway.Event)) (unsubscribe func())
 	return l.eventSubscribers.add(handler)
 }
 
-// SubscribeDenials is SubscribeFlowEvents for the flows that the forwarder denies. They have no ID, and change no table.
-func (l *Loop) SubscribeDenials(handler func(flow.Event)) (unsubscribe func()) {
-	return l.denialSubscribers.add(handler)
+// SubscribeForwarderEvents is SubscribeFlowEvents for the flows of the built-in forwarder, which no client of the Flow API sees.
+func (l *Loop) SubscribeForwarderEvents(handler func(flow.Event)) (unsubscribe func()) {
+	return l.forwarderSubscribers.add(handler)
 }
 
 // SubscribeFlush runs task at the end of every wake-up, and so at least once per tick.
@@ -37,9 +37,9 @@ func (l *Loop) PublishFlowEvent(event flow.Event) {
 	}
 }
 
-// PublishDenial is the forwarder's OnDenial callback.
-func (l *Loop) PublishDenial(event flow.Event) {
-	for handler := range l.denialSubscribers.all {
+// PublishForwarderEvent is the forwarder's OnEvent callback.
+func (l *Loop) PublishForwarderEvent(event flow.Event) {
+	for handler := range l.forwarderSubscribers.all {
 		handler(event)
 	}
 }

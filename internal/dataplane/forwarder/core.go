@@ -93,7 +93,7 @@ func (f *Forwarder) Advance(now mesh.Time, active *rib.Table, isCatchingUp bool)
 		f.isLANOpen.Store(true) // last, so that no packet is judged by the previous version
 	}
 	f.serveRequests(now)
-	f.publishDenials()
+	f.publishEvents()
 	if now >= f.core.reviewTime {
 		f.core.reviewTime = now.Add(reviewInterval)
 		f.Connections().ReviewServiceSites(now, func(site conntrack.ServiceSite, startTime mesh.Time) conntrack.SiteHealth {
@@ -115,6 +115,8 @@ func (f *Forwarder) HandleGroupEvent(event *pathgroup.Event) {
 	switch member := event.Member; {
 	case event.Kind == pathgroup.EventAnswered:
 		f.applyAnswer(event)
+	case event.Kind == pathgroup.EventChanged:
+		f.events.addChange(event)
 	case member == nil || member.Key.IsZero():
 	case event.Kind == pathgroup.EventLeft:
 		var group pathgroup.Handle

@@ -47,7 +47,11 @@ func TestDeniedFlowIsReportedOnceForAllItsPackets(t *testing.T) {
 			enforcing, tuple = m.server, serverTuple.Reverse()
 		}
 		var events []flow.Event
-		enforcing.options.OnDenial = func(event flow.Event) { events = append(events, event) }
+		enforcing.options.OnEvent = func(event flow.Event) {
+			if event.Decision.Reason == mesh.ReasonDenied {
+				events = append(events, event)
+			}
+		}
 		m.denyClient(enforcing)
 		m.areRecordsLost = true
 		packet := newPacket(serverTuple, ippacket.FlagSYN)

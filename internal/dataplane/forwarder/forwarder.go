@@ -22,6 +22,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
@@ -50,8 +52,8 @@ type Options struct {
 	DSCPRules []DSCPRule
 	// Adapter serves the sites whose wire version precedes wire.GroupVersion. It may be nil.
 	Adapter PeerAdapter
-	// OnDenial receives the refusal of a new flow that a policy denies. Advance calls it, unless it is nil.
-	OnDenial func(flow.Event)
+	// OnEvent receives the decisions and moves of the forwarder's flows (events.go). Advance calls it, unless it is nil.
+	OnEvent func(flow.Event)
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -70,6 +72,7 @@ type Forwarder struct {
 	uplinks      [mesh.MaxUplinks]uplinkState
 	core         coreState
 	held         heldFlows
+	events       flowEvents
 	refusals     refusalReporter
 	copies       copyStates
 	counters     counters
@@ -103,7 +106,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.held.initialize()
-	f.refusals.initialize()
+	f.refusals.totalLimiter, f.events.queued = rate.NewLimiter(totalErrorRate, totalErrorRate), make(chan flow.Event, maxQueuedEventCount)
 	f.config.Store(options.Config)
 	f.routes.Store(rib.NewStaticTable(options.Config))
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {

@@ -10,30 +10,22 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
 	// ICMP errors and resets are limited per second for each host and in total (RFC 4443, section 2.4). The bursts are a second's worth.
-	hostErrorRate  = 20
-	totalErrorRate = 200
-	// maxQueuedDenialCount bounds the refusals that wait for Advance. A flood's others count only as dropped packets.
-	maxQueuedDenialCount = 1024
-	recentRefusalCount   = 4096
+	hostErrorRate      = 20
+	totalErrorRate     = 200
+	recentRefusalCount = 4096
 )
 
-// refusalReporter limits the reports of refused flows, to their hosts and to Options.OnDenial. It is safe for concurrent use.
+// refusalReporter limits the reports of refused flows, to their hosts and to Options.OnEvent. It is safe for concurrent use.
 type refusalReporter struct {
 	// recent holds a hash of the flow and the second of each recent report. A flow is reported once a second, whatever its packets.
 	recent       [recentRefusalCount]atomic.Uint64
 	hostLimiters [hostBucketCount]atomic.Pointer[rate.Limiter]
 	totalLimiter *rate.Limiter
-	denials      chan flow.Event // for Advance
-}
-
-func (r *refusalReporter) initialize() {
-	r.totalLimiter, r.denials = rate.NewLimiter(totalErrorRate, totalErrorRate), make(chan flow.Event, maxQueuedDenialCount)
 }
 
 // claimReport reports whether the flow with key has had no report in the second of now.
@@ -60,6 +52,9 @@ func hashSender(packet *conntrack.Packet) uint64 {
 // handleExceptions counts and reports a packet that is dropped, and passes the request of one that is not held to the core.
 // sender is the site from which packet came, or 0 for the LAN.
 func (f *Forwarder) handleExceptions(packet *conntrack.Packet, result *conntrack.Result, sender mesh.SiteID) {
+	if result.IsCutOff {
+		f.events.queueCutOff(packet.Time, result)
+	}
 	switch result.Verdict {
 	case conntrack.VerdictHold:
 		return
@@ -85,23 +80,7 @@ func (f *Forwarder) reportDenial(packet *conntrack.Packet, result *conntrack.Res
 	if sender == 0 {
 		f.writeError(packet, ippacket.NewProhibitedError)
 	}
-	event := flow.Event{Kind: flow.EventOpened, Time: packet.Time, Info: flow.Info{
-		Tuple: flow.TupleKey(result.Key), Inbound: sender != 0, Policy: result.Policy,
-		Decision: flow.Decision{Decision: mesh.Decision{Reason: mesh.ReasonDenied}},
-	}}
-	select {
-	case f.refusals.denials <- event:
-	default:
-	}
-}
-
-// publishDenials runs on the core's goroutine.
-func (f *Forwarder) publishDenials() {
-	for range len(f.refusals.denials) {
-		if event := <-f.refusals.denials; f.options.OnDenial != nil {
-			f.options.OnDenial(event)
-		}
-	}
+	f.events.queueRefusal(packet.Time, &result.Key, result.Policy, mesh.ReasonDenied, sender != 0)
 }
 
 // writeError answers a packet from the LAN with the result of newError, which may be nil.

@@ -102,6 +102,9 @@ func (f *Forwarder) HandlePlacement(_ mesh.Time, class pathgroup.Class, route *p
 func (f *Forwarder) completePlacement(placed *request, route *pathgroup.Route) {
 	if route != nil {
 		f.Connections().AssignGroup(placed.key, route)
+		f.events.countPlacement(route.Reason)
+	} else {
+		f.events.queueRefusal(placed.time, &placed.key, placed.class.Policy, mesh.ReasonUnreachable, false)
 	}
 	f.held.releaseFlow(placed.held, route == nil)
 }

@@ -54,6 +54,9 @@ func (f *Forwarder) trackOutbound(packet *conntrack.Packet, state *flowState) co
 	if result.Verdict != conntrack.VerdictForward || result.Request != conntrack.RequestNone {
 		f.handleExceptions(packet, &result, 0)
 	}
+	if result.IsPlaced {
+		f.events.countPlacement(result.Route.Reason)
+	}
 	state.key, state.route, state.priority = result.Key, result.Route, getPriority(packet.Routes, result.Policy)
 	state.hostID, state.flowID = hashHost(packet.Segment, result.Key.LocalAddress), hashKey(&result.Key)
 	return result

@@ -19,6 +19,11 @@ const (
 
 var forwardedIDSeed = maphash.MakeSeed()
 
+// GetForwardedID returns the ID of the forwarder's flow with k.
+func (k TupleKey) GetForwardedID() ID {
+	return ID(maphash.Comparable(forwardedIDSeed, k)) | forwardedIDFlag
+}
+
 // Forwarder is the built-in data plane. The table calls it on the core's goroutine.
 type Forwarder interface {
 	// HandleGroupEvent receives every event of the group table, and must not modify either table.
@@ -115,7 +120,7 @@ func (t *Table) describeConnection(connection *Connection, flow *Flow) bool {
 		return false
 	}
 	*flow = Flow{
-		id: ID(maphash.Comparable(forwardedIDSeed, connection.Key)) | forwardedIDFlag, tuple: TupleKey(connection.Key),
+		id: TupleKey(connection.Key).GetForwardedID(), tuple: TupleKey(connection.Key),
 		group: group, route: group.Route, decisionTime: group.changeTime, version: group.Version, activity: connection.Activity,
 		isRemoteInitiator: connection.Initiator == mesh.InitiatorRemote || connection.Initiator == mesh.InitiatorUnknown && !group.IsOwned,
 		rate:              group.Rate() / units.Rate(max(group.FlowCount(), 1)),

@@ -85,13 +85,20 @@ func (a *CopyAccounting) addFlowCount(second mesh.SecondPath, increment int) {
 	}
 }
 
-func (a *CopyAccounting) encodeStatus() *pathmeshv1.RedundancyStatus {
+func (a *CopyAccounting) encodeStatus(g *gateway.Gateway) *pathmeshv1.RedundancyStatus {
 	status := &pathmeshv1.RedundancyStatus{
 		ActiveFlowCount: uint32(a.activeFlowCount), PausedFlowCount: uint32(a.pausedFlowCount), Copies: encodeCopyCounters(a.reportedTotal),
 	}
 	if a.forwarder != nil {
 		// The forwarder counts every copy, so its zeros are measurements.
 		status.Copies = cmp.Or(encodeCopyCounters(a.forwarder.ReadTotalCopies()), &pathmeshv1.CopyCounters{})
+		for group := range g.Flows().PathGroups().Groups() {
+			if count := uint32(group.FlowCount() - group.CountMembers()); group.Paths.Second.IsActive() {
+				status.ActiveFlowCount += count
+			} else if group.Paths.Second.Exists() {
+				status.PausedFlowCount += count
+			}
+		}
 	}
 	return status
 }
@@ -115,14 +122,13 @@ func (a *CopyAccounting) addReport(request *pathmeshv1.ReportCopiesRequest) erro
 }
 
 func (a *CopyAccounting) readFlowCounters(info *flow.Info) mesh.CopyCounters {
-	entry := a.flows[getFlowKey(info)]
-	if entry == nil {
-		return mesh.CopyCounters{}
-	}
 	if a.forwarder != nil {
 		return a.forwarder.ReadFlowCopies(info.Tuple)
 	}
-	return entry.reported
+	if entry := a.flows[getFlowKey(info)]; entry != nil {
+		return entry.reported
+	}
+	return mesh.CopyCounters{}
 }
 
 func addCopyIncrements(counters mesh.CopyCounters, increments *pathmeshv1.CopyCounters) mesh.CopyCounters {

@@ -72,8 +72,8 @@ func newEventRecorder(coreLoop *loop.Loop, localSite mesh.SiteID, active *config
 	}
 	coreLoop.SubscribeEvents(r.handleGatewayEvent)
 	coreLoop.SubscribeFlowEvents(r.handleFlowEvent)
-	coreLoop.SubscribeDenials(func(event flow.Event) {
-		if !event.Inbound { // Only the opening end counts a decision.
+	coreLoop.SubscribeForwarderEvents(func(event flow.Event) {
+		if !event.Inbound || event.Kind != flow.EventOpened { // Only the opening end counts a decision.
 			r.handleFlowEvent(event)
 		}
 	})

@@ -41,7 +41,7 @@ func (s *StatusService) startHistory(active *config.Config) {
 	})
 	s.loop.SubscribeEvents(s.history.HandleEvent)
 	s.loop.SubscribeFlowEvents(s.history.HandleFlowEvent)
-	s.loop.SubscribeDenials(s.history.HandleFlowEvent)
+	s.loop.SubscribeForwarderEvents(s.history.HandleFlowEvent)
 	s.loop.SubscribeFlush(s.history.Advance)
 }
 

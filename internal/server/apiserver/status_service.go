@@ -98,7 +98,7 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		PeerCount: uint32(status.PeerCount), ReachablePeerCount: uint32(status.ReachablePeerCount),
 		OwnedFlowCount: uint32(g.Flows().OwnedCount()), InboundFlowCount: uint32(g.Flows().InboundCount()),
 		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(), Services: s.encodeServices(active),
-		Redundancy: s.host.Copies.encodeStatus(),
+		Redundancy: s.host.Copies.encodeStatus(g),
 		Health:     fleetview.EncodeSiteHealth(active, status.Site, new(g.Queries().BuildLocalReport(now))),
 	}
 	response.ReleaseWarning = g.Transport().DescribeVersionMismatch(now)

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 func newCopyingFixture(t *testing.T) *fixture {
@@ -85,11 +88,7 @@ func TestFlowWithoutPacketsSuffersOnlyFromAnOutage(t *testing.T) {
 	t.Parallel()
 	for activity, expectedCount := range map[flow.Activity]int{flow.ActivitySilent: 1, flow.ActivityFinished: 0} {
 		f := newFixture(t, 7)
-		f.startCall("private")
-		f.source.Flows().Scan(0, func(visited *flow.Flow) bool {
-			visited.SetActivity(activity)
-			return true
-		})
+		f.startForwardedCall("private").Activity = activity
 		f.source.Impairments[mpls] = addDelay(100 * time.Millisecond)
 		f.RunFor(20 * time.Second)
 		f.expectCounts("private", gateway.SLACounts{})
@@ -116,4 +115,44 @@ func TestFileOfTheSecondReleaseIsReadWhole(t *testing.T) {
 	if stay := result.Flows[0]; stay.Usage != (Usage{Path: PathKey{Site: 7}, Policy: 3}) || stay.OutOfSLA.Diagnosis != expected {
 		t.Errorf("the worst stay is %+v, expected policy 3 to site 7 with %+v", stay, expected)
 	}
+}
+
+// singleFlowForwarder is a flow.Forwarder with one connection.
+type singleFlowForwarder struct{ connection flow.Connection }
+
+func (f *singleFlowForwarder) HandleGroupEvent(event *pathgroup.Event) {
+	f.connection.Route = event.Group.Route
+}
+
+func (*singleFlowForwarder) HandlePlacement(mesh.Time, pathgroup.Class, *pathgroup.Route, flow.Decision) {
+}
+
+func (*singleFlowForwarder) AnswerQuery(mesh.Time, mesh.SiteID, mesh.ConnectionKey) (wire.TupleAnswer, pathgroup.Handle) {
+	return wire.TupleAnswer{}, 0
+}
+
+func (f *singleFlowForwarder) ScanConnections(_ int, visit func(flow.Connection)) int {
+	if route := f.connection.Route; route != nil {
+		route.CountSent(1) // keeps the group from expiring
+	}
+	visit(f.connection)
+	return 0
+}
+
+func (f *singleFlowForwarder) FindConnection(key mesh.ConnectionKey) (flow.Connection, bool) {
+	return f.connection, key == f.connection.Key
+}
+
+// startForwardedCall is startCall for a flow of the forwarder. The caller may change the activity of the result.
+func (f *fixture) startForwardedCall(policyName string) *flow.Connection {
+	key := mesh.NewConnectionKey(mesh.DefaultSegment, 17, netip.AddrPortFrom(callerAddress, 5004), netip.MustParseAddrPort("10.0.7.9:5004"))
+	source := &singleFlowForwarder{flow.Connection{Key: key, Initiator: mesh.InitiatorLocal}}
+	target := &singleFlowForwarder{flow.Connection{Key: key.Reverse(), Initiator: mesh.InitiatorRemote}}
+	f.source.Flows().SetForwarder(source)
+	f.target.Flows().SetForwarder(target)
+	f.RunFor(5 * time.Second)
+	class := pathgroup.Class{Destination: mesh.Destination{Site: f.target.Site.ID}, Policy: f.source.Config().Policies.ByName(policyName).ID}
+	f.source.Flows().RequestPlacement(f.Now, class)
+	f.RunFor(25 * time.Second)
+	return &source.connection
 }

@@ -447,7 +447,7 @@ func BenchmarkRecorder(b *testing.B) {
 func TestSuspendedCallIsOutOfSLAAtBothEnds(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 7)
-	f.startCall("voice")
+	call := f.startForwardedCall("voice")
 	f.source.IsUplinkFailed[mpls] = true
 	f.RunFor(mesh.MinDwellTime)
 	setTransports := func(transports string) {
@@ -458,12 +458,6 @@ func TestSuspendedCallIsOutOfSLAAtBothEnds(t *testing.T) {
 		if counts := f.source.CountFlowsBySLA(f.Now)[f.source.Config().Policies.ByName("voice")]; counts != expected {
 			t.Errorf("the counts are %+v, expected %+v", counts, expected)
 		}
-	}
-	setActivity := func(activity flow.Activity) {
-		f.source.Flows().Scan(0, func(call *flow.Flow) bool {
-			call.SetActivity(activity)
-			return true
-		})
 	}
 	readOutOfSLASeconds := func() (total uint64) {
 		for _, seconds := range f.source.recorder.FlowSeconds() {
@@ -489,13 +483,13 @@ func TestSuspendedCallIsOutOfSLAAtBothEnds(t *testing.T) {
 		}
 	}
 
-	setActivity(flow.ActivitySilent) // A suspended flow does not expire when its call ends.
+	call.Activity = flow.ActivitySilent // A suspended flow does not expire when its call ends.
 	previousSeconds = readOutOfSLASeconds()
 	f.RunFor(10 * time.Second)
 	expectCounts(gateway.SLACounts{})
 	setTransports("[private,broadband]")
 	f.RunFor(2 * time.Second)
-	setActivity(flow.ActivitySending)
+	call.Activity = flow.ActivitySending
 	f.RunFor(10 * time.Second)
 	expectCounts(gateway.SLACounts{FlowCount: 1})
 	expectRange(t, "the later seconds out of SLA", readOutOfSLASeconds()-previousSeconds, 0, 0)
