@@ -139,6 +139,7 @@ func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
 	g.shards.Lock()
 	defer g.shards.Unlock()
 	countsByPolicy := make(map[*policy.Policy]SLACounts)
+	downGroups := make(map[*flow.Group]bool)
 	for group := range g.flows.Groups() {
 		counts, quality := countsByPolicy[group.Policy], g.GetPathQuality(now, group.Path)
 		if group.Second.IsActive() {
@@ -148,7 +149,16 @@ func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
 		if group.IsSuspended || quality.FindBreaches(group.Policy.SLA) != 0 {
 			counts.OutOfSLACount += group.FlowCount()
 		}
-		countsByPolicy[group.Policy] = counts
+		if countsByPolicy[group.Policy] = counts; quality.Affects(flow.ActivitySilent) {
+			downGroups[group] = true
+		}
+	}
+	if len(downGroups) > 0 { // The outage may be what has stalled a flow.
+		g.flows.VisitSilentFlows(func(group *flow.Group) {
+			if counts := countsByPolicy[group.Policy]; downGroups[group] {
+				countsByPolicy[group.Policy] = SLACounts{counts.FlowCount + 1, counts.OutOfSLACount + 1}
+			}
+		})
 	}
 	return countsByPolicy
 }

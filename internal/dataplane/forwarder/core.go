@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -37,8 +38,10 @@ type ServiceHealth interface {
 type coreState struct {
 	FlowTable
 	ServiceHealth
-	probes  *transmitter
+	probes *transmitter
+	// The buffers of a step of a scan.
 	scanned []conntrack.Info
+	listed  []flow.Connection
 
 	pendingByClass map[pathgroup.Class][]request // oldest first
 	heldByQuery    map[mesh.ConnectionKey]*heldFlow

@@ -14,13 +14,14 @@ const minSilence = 5 * time.Second
 var _ flow.Forwarder = (*Forwarder)(nil)
 
 // ScanConnections implements flow.Forwarder.
-func (f *Forwarder) ScanConnections(cursor int, visit func(flow.Connection)) (nextCursor int) {
-	now := f.readTime()
-	f.core.scanned, nextCursor = f.Connections().ScanConnections(cursor, f.core.scanned[:0])
-	for index := range f.core.scanned {
-		visit(describeConnection(now, &f.core.scanned[index]))
+func (f *Forwarder) ScanConnections(cursor int) (_ []flow.Connection, nextCursor int) {
+	now, core := f.readTime(), &f.core
+	core.scanned, nextCursor = f.Connections().ScanConnections(cursor, core.scanned[:0])
+	core.listed = core.listed[:0]
+	for index := range core.scanned {
+		core.listed = append(core.listed, describeConnection(now, &core.scanned[index]))
 	}
-	return nextCursor
+	return core.listed, nextCursor
 }
 
 // FindConnection implements flow.Forwarder.

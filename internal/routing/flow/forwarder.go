@@ -32,8 +32,8 @@ type Forwarder interface {
 	HandlePlacement(now mesh.Time, class pathgroup.Class, route *pathgroup.Route, decision Decision)
 	// AnswerQuery is pathgroup.Options.FindConnection.
 	AnswerQuery(now mesh.Time, site mesh.SiteID, key mesh.ConnectionKey) (wire.TupleAnswer, pathgroup.Handle)
-	// ScanConnections visits a small batch of connections, with cursors as in Table.Scan that are below 1<<30.
-	ScanConnections(cursor int, visit func(Connection)) (nextCursor int)
+	// ScanConnections returns a small batch of connections, which is valid until the next call. Its cursors are as in Table.Scan, and below 1<<30.
+	ScanConnections(cursor int) (_ []Connection, nextCursor int)
 	// FindConnection returns the connection with key, if there is one.
 	FindConnection(key mesh.ConnectionKey) (Connection, bool)
 }
@@ -146,14 +146,29 @@ func (t *Table) scanForwardedFlows(cursor int, visit func(*Flow) bool) int {
 	if t.forwarder == nil {
 		return 0
 	}
-	var flow Flow
-	cursor = t.forwarder.ScanConnections(cursor-firstForwarderCursor, func(connection Connection) {
-		if t.findOpenFlow(TupleKey(connection.Key)) == nil && t.describeConnection(&connection, &flow) {
-			visit(&flow)
+	connections, cursor := t.forwarder.ScanConnections(cursor - firstForwarderCursor)
+	flow := new(Flow)
+	for index := range connections {
+		if connection := &connections[index]; t.findOpenFlow(TupleKey(connection.Key)) == nil && t.describeConnection(connection, flow) {
+			visit(flow)
 		}
-	})
+	}
 	if cursor == 0 {
 		return 0
 	}
 	return firstForwarderCursor + cursor
+}
+
+// VisitSilentFlows visits the forwarder's owned flows with ActivitySilent, which no Group.FlowCount includes.
+// It reads only the first 30,000 connections or so, which takes a few milliseconds.
+func (t *Table) VisitSilentFlows(visit func(*Group)) {
+	const maxBatchCount = 32
+	for cursor, batchCount := firstForwarderCursor, 0; cursor != 0 && batchCount < maxBatchCount; batchCount++ {
+		cursor = t.scanForwardedFlows(cursor, func(flow *Flow) bool {
+			if flow.activity == ActivitySilent && flow.group.IsOwned {
+				visit(flow.group)
+			}
+			return true
+		})
+	}
 }

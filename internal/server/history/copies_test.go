@@ -118,7 +118,10 @@ func TestFileOfTheSecondReleaseIsReadWhole(t *testing.T) {
 }
 
 // singleFlowForwarder is a flow.Forwarder with one connection.
-type singleFlowForwarder struct{ connection flow.Connection }
+type singleFlowForwarder struct {
+	connection flow.Connection
+	packetTime mesh.Time
+}
 
 func (f *singleFlowForwarder) HandleGroupEvent(event *pathgroup.Event) {
 	f.connection.Route = event.Group.Route
@@ -131,12 +134,18 @@ func (*singleFlowForwarder) AnswerQuery(mesh.Time, mesh.SiteID, mesh.ConnectionK
 	return wire.TupleAnswer{}, 0
 }
 
-func (f *singleFlowForwarder) ScanConnections(_ int, visit func(flow.Connection)) int {
-	if route := f.connection.Route; route != nil {
-		route.CountSent(1) // keeps the group from expiring
+func (f *singleFlowForwarder) ScanConnections(int) ([]flow.Connection, int) {
+	return []flow.Connection{f.connection}, 0
+}
+
+// countPackets must be called at each wake-up.
+func (f *singleFlowForwarder) countPackets(now mesh.Time) {
+	if route := f.connection.Route; route != nil && now >= f.packetTime {
+		f.packetTime = now.Add(time.Second - time.Duration(now)%time.Second)
+		if route.CountSent(1); f.connection.Activity == flow.ActivitySending { // Other flows keep the group open.
+			route.CountFlow()
+		}
 	}
-	visit(f.connection)
-	return 0
 }
 
 func (f *singleFlowForwarder) FindConnection(key mesh.ConnectionKey) (flow.Connection, bool) {
@@ -146,10 +155,15 @@ func (f *singleFlowForwarder) FindConnection(key mesh.ConnectionKey) (flow.Conne
 // startForwardedCall is startCall for a flow of the forwarder. The caller may change the activity of the result.
 func (f *fixture) startForwardedCall(policyName string) *flow.Connection {
 	key := mesh.NewConnectionKey(mesh.DefaultSegment, 17, netip.AddrPortFrom(callerAddress, 5004), netip.MustParseAddrPort("10.0.7.9:5004"))
-	source := &singleFlowForwarder{flow.Connection{Key: key, Initiator: mesh.InitiatorLocal}}
-	target := &singleFlowForwarder{flow.Connection{Key: key.Reverse(), Initiator: mesh.InitiatorRemote}}
+	source := &singleFlowForwarder{connection: flow.Connection{Key: key, Initiator: mesh.InitiatorLocal}}
+	target := &singleFlowForwarder{connection: flow.Connection{Key: key.Reverse(), Initiator: mesh.InitiatorRemote}}
 	f.source.Flows().SetForwarder(source)
 	f.target.Flows().SetForwarder(target)
+	record := f.source.OnWakeup
+	f.source.OnWakeup = func(duration time.Duration) {
+		source.countPackets(f.Now)
+		record(duration)
+	}
 	f.RunFor(5 * time.Second)
 	class := pathgroup.Class{Destination: mesh.Destination{Site: f.target.Site.ID}, Policy: f.source.Config().Policies.ByName(policyName).ID}
 	f.source.Flows().RequestPlacement(f.Now, class)
