@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 
@@ -16,16 +17,20 @@ import (
 
 const connectionFileName = "connections"
 
-// getConnectionCapacity returns the number of connections for which the machine has memory.
-func getConnectionCapacity() int {
+// getConnectionCapacity returns the number of connections for which the process has memory, and the runtime directory has space.
+func (d *daemon) getConnectionCapacity() int {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system) // fails only for an invalid pointer
-	return conntrack.ComputeCapacity(uint64(system.Totalram) * uint64(system.Unit))
+	capacity := conntrack.ComputeCapacity(min(uint64(system.Totalram)*uint64(system.Unit), uint64(debug.SetMemoryLimit(-1))))
+	if fileSystem := new(unix.Statfs_t); unix.Statfs(d.settings.RuntimeDirectory, fileSystem) == nil && fileSystem.Blocks > 0 {
+		return conntrack.LimitCapacity(capacity, fileSystem.Blocks*uint64(fileSystem.Bsize)*3/4)
+	}
+	return capacity
 }
 
 // openConnectionMemory maps the file in which the forwarder's connections outlast this process, and returns the options of their table.
 func (d *daemon) openConnectionMemory() (conntrack.Options, error) {
-	path, capacity := filepath.Join(d.settings.RuntimeDirectory, connectionFileName), getConnectionCapacity()
+	path, capacity := filepath.Join(d.settings.RuntimeDirectory, connectionFileName), d.getConnectionCapacity()
 	if !d.groupMemory.IsRestored() { // The connections refer to their groups by handles.
 		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return conntrack.Options{}, err

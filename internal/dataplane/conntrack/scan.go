@@ -1,6 +1,7 @@
 package conntrack
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -25,9 +26,11 @@ type Info struct {
 	Route     *pathgroup.Route
 	// ActivityTime is the start of the second of its last packet.
 	ActivityTime mesh.Time
+	// Cursor is the one at which a scan resumes with this connection. Few connections share one.
+	Cursor int
 }
 
-// ScanConnections appends some connections to infos. A scan starts at cursor 0, and is complete when nextCursor is 0.
+// ScanConnections appends some connections to infos, in order of Cursor. A scan starts at cursor 0, and is complete when nextCursor is 0.
 // The table may change between calls: a connection that exists throughout the scan is returned exactly once.
 func (t *Table) ScanConnections(cursor int, infos []Info) (_ []Info, nextCursor int) {
 	for chainCount := 0; cursor >= 0 && cursor>>cursorHashBits < len(t.shards); {
@@ -39,12 +42,15 @@ func (t *Table) ScanConnections(cursor int, infos []Info) (_ []Info, nextCursor 
 		firstChain := int(firstHash >> s.chainShift)
 		endChain := min(firstChain+scanChainCount, len(s.chains))
 		for _, slot := range s.chains[firstChain:endChain] {
+			start := len(infos)
 			for slot != 0 {
 				c, l := t.slots.getSlot(slot)
 				if slot = l.next; l.hash >= firstHash { // The index may have shrunk since the last call.
 					infos = append(infos, t.describeConnection(c))
+					infos[len(infos)-1].Cursor = s.index<<cursorHashBits + int(l.hash>>(32-cursorHashBits))
 				}
 			}
+			slices.SortFunc(infos[start:], func(a, b Info) int { return a.Cursor - b.Cursor })
 		}
 		cursor, chainCount = s.index<<cursorHashBits+endChain<<(s.chainShift+cursorHashBits-32), chainCount+endChain-firstChain
 		s.mutex.Unlock()

@@ -39,6 +39,11 @@ func ComputeCapacity(memorySize uint64) int {
 	return int(min(max(memorySize/memoryShareDivisor/bytesPerConnection, minCapacity), maxCapacity))
 }
 
+// LimitCapacity lowers capacity, though not below the minimum, so that its connections fit into size bytes of runtime memory.
+func LimitCapacity(capacity int, size uint64) int {
+	return int(min(uint64(capacity), max(size/bytesPerConnection, minCapacity)))
+}
+
 // ComputeMaxBlockCount returns the number of blocks of runtime memory that a table with capacity can use.
 func ComputeMaxBlockCount(capacity int) int { return (capacity+capacity/8)/slotsPerBlock + 2 }
 

@@ -32,7 +32,7 @@ func (f *Forwarder) FindConnection(key mesh.ConnectionKey) (flow.Connection, boo
 
 // describeConnection gives a denied connection no route, because none of its packets takes one.
 func describeConnection(now mesh.Time, info *conntrack.Info) flow.Connection {
-	described := flow.Connection{Key: info.Key, Initiator: info.Initiator}
+	described := flow.Connection{Key: info.Key, Initiator: info.Initiator, Cursor: info.Cursor}
 	if !info.IsDenied {
 		described.Route = info.Route
 	}

@@ -44,6 +44,7 @@ type Connection struct {
 	Route     *pathgroup.Route // nil if it has no group
 	Initiator mesh.Initiator
 	Activity  Activity
+	Cursor    int // at which a scan resumes with this connection; it never decreases within a batch
 }
 
 // Activity is what the local data plane has recently seen of a flow. It changes no decision:
@@ -147,10 +148,14 @@ func (t *Table) scanForwardedFlows(cursor int, visit func(*Flow) bool) int {
 		return 0
 	}
 	connections, cursor := t.forwarder.ScanConnections(cursor - firstForwarderCursor)
-	flow := new(Flow)
+	flow, hasRoom := new(Flow), true
 	for index := range connections {
-		if connection := &connections[index]; t.findOpenFlow(TupleKey(connection.Key)) == nil && t.describeConnection(connection, flow) {
-			visit(flow)
+		connection := &connections[index]
+		if !hasRoom && connection.Cursor != connections[index-1].Cursor {
+			return firstForwarderCursor + connection.Cursor
+		}
+		if t.findOpenFlow(TupleKey(connection.Key)) == nil && t.describeConnection(connection, flow) {
+			hasRoom = visit(flow)
 		}
 	}
 	if cursor == 0 {

@@ -226,7 +226,7 @@ func (t *Table) PendingCount() int { return len(t.pending.byID) }
 // Scan visits a bounded number of flows, owned and inbound, until visit returns false. A scan
 // starts at cursor 0 and is complete when the returned cursor is 0. The table may change
 // between calls: a flow that exists throughout the scan is visited exactly once.
-// The forwarder's flows come last. Each is valid only during its visit, and a batch of them is completed whatever visit returns.
+// The forwarder's flows come last. Each is valid only during its visit, and in rare cases one more is visited after visit has returned false.
 func (t *Table) Scan(cursor int, visit func(*Flow) bool) int {
 	if cursor >= firstForwarderCursor {
 		return t.scanForwardedFlows(cursor, visit)

@@ -194,12 +194,19 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 			return err
 		}
 		response.BoottimeNs = int64(now)
-		response.NextPageToken = uint32(g.Flows().Scan(int(request.GetPageToken()), func(entry *flow.Flow) bool {
-			if info := entry.Info(); filter.matches(&info) {
-				page, copies = append(page, info), append(copies, s.copies.readFlowCounters(&info))
+		cursor := int(request.GetPageToken())
+		for range maxBatchesPerPage {
+			cursor = g.Flows().Scan(cursor, func(entry *flow.Flow) bool {
+				if info := entry.Info(); filter.matches(&info) {
+					page, copies = append(page, info), append(copies, s.copies.readFlowCounters(&info))
+				}
+				return len(page) < pageSize
+			})
+			if cursor == 0 || len(page) >= pageSize {
+				break
 			}
-			return len(page) < pageSize
-		}))
+		}
+		response.NextPageToken = uint32(cursor)
 		return nil
 	})
 	for index := range page {
@@ -209,6 +216,9 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 	}
 	return response, err
 }
+
+// maxBatchesPerPage lets one page hold all flows of a small gateway, both the Flow API's and the forwarder's.
+const maxBatchesPerPage = 4
 
 // flowFilter selects flows. A zero field matches every flow.
 type flowFilter struct {

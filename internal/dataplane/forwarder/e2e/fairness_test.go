@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
@@ -101,7 +102,8 @@ func sumWords(data []byte, initial uint32) uint16 {
 func TestIdleConnectionsOfOneHostBlockNoOtherHost(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{isFlooded: true})
-	const portCount, connectionsPerPort = 5, 60_000 // more than the flow limit
+	const portCount, connectionsPerPort = 5, 60_000  // more than the flow limit
+	m.client.commandPrefix = "env GOMEMLIMIT=640MiB" // room for 262,144 connections
 	for _, site := range m.sites[1:3] {
 		site.host.runScript("ip address add %s/32 dev lo", serviceAddress)
 		site.gateway.runScript("ip route add 172.16.0.0/24 via %s", site.getHostAddress())
@@ -167,7 +169,6 @@ func TestStuckWatchersShareOneMemoryLimit(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{isFlooded: true})
 	m.startDaemons()
-	m.server.gateway.runScript("ip route add blackhole 10.0.3.128/25")
 	const watcherCount, flowCount, maxMemorySize = 100, 30_000, 300 << 20
 	request := strings.Join([]string{
 		"POST /pathmesh.v1.FlowService/WatchFlows HTTP/1.1", "Host: localhost",
@@ -183,7 +184,13 @@ func TestStuckWatchersShareOneMemoryLimit(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	m.client.host.startFlood(flowCount, 5000)
+	api := m.client.connectAPI()
+	paceCalls(flowCount, 5000, func(int) bool {
+		if _, err := api.Flows.OpenFlow(t.Context(), &pathmeshv1.OpenFlowRequest{Site: m.server.getName(), LeaseSeconds: 600}); err != nil {
+			t.Fatal(err)
+		}
+		return true
+	})
 	waitUntil(t, "the flows", func() bool { return m.client.sumMetrics("owned_flows") >= flowCount })
 	memorySize := sumSeries(m.client.fetchMetrics(), "process_resident_memory_bytes")
 	t.Logf("resident memory %d MiB", memorySize>>20)

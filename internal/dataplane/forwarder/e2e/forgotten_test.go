@@ -27,12 +27,16 @@ func (m *testMesh) loseRecordsAtBothEnds() {
 	}
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
-		site.gateway.runScript("cd %q/data; rm -f denied-flows.bin connections.bin initiators.bin flows.* ../run/initiators.bin ../run/flows.*",
-			site.directory)
+		site.removeRuntimeState()
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)
 	m.waitForPing(m.server.host, m.client.getHostAddress())
+}
+
+// removeRuntimeState deletes the groups and connections of a stopped gateway, as a reboot does.
+func (s *testSite) removeRuntimeState() {
+	s.gateway.runScript("cd %q/run; rm groups connections", s.directory)
 }
 
 // dialUDP returns a socket from port to the same port at remoteAddress.
@@ -63,7 +67,7 @@ func TestDenialEndsAUDPFlowThatBothGatewaysForgot(t *testing.T) {
 	m.denySource(clientPrefixes, m.client, m.server)
 	countDenials := func() int { return m.server.sumMetrics(`forwarder_drops_total{cause="denied"}`) }
 	for client, server := range serverByClient {
-		// The sweep applies a version to each flow within a second. The read discards what arrived until then.
+		// The read discards what arrived before the denial.
 		previousCount := countDenials()
 		waitUntil(t, "the denial of a reply", func() bool {
 			return transferByte(server, client, 100*time.Millisecond) != nil && countDenials() > previousCount

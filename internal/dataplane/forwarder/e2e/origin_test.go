@@ -129,9 +129,12 @@ func TestOneWayDenialLetsConnectionsSurviveRestarts(t *testing.T) {
 	m := startMesh(t)
 	m.denySource("10.0.3.0/24", m.client, m.server)
 	feeds := startFeeds(m.client.host, m.server.host, serverIPv4)
-	for _, site := range []*testSite{m.server, m.client, m.server} {
+	for index, site := range []*testSite{m.server, m.client, m.server, m.client} {
 		expectProgress(t, feeds)
-		m.restartDaemon(site)
+		if _ = site.daemon.stopWithSignal(os.Kill); index >= 2 {
+			site.removeRuntimeState()
+		}
+		m.startDaemon(site)
 		m.waitForPing(m.client.host, serverIPv4)
 	}
 	expectProgress(t, feeds)

@@ -1,11 +1,8 @@
 package e2e
 
 import (
-	"bytes"
-	"encoding/binary"
 	"net"
 	"os"
-	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
@@ -53,7 +50,7 @@ func TestNoGatewayResumesADeniedConnectionThatItHasForgotten(t *testing.T) {
 	m.denySource("10.0.6.0/24,fd00:6::/64", m.client, m.server)
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
-		site.gateway.runScript("cd %q/data; rm -f denied-flows.bin connections.bin initiators.bin ../run/initiators.bin", site.directory)
+		site.removeRuntimeState()
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)
@@ -101,14 +98,8 @@ func TestNewConnectionSurvivesTheCrashOfBothGateways(t *testing.T) {
 	m := startMesh(t)
 	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
 	ipv6Client, ipv6Server := m.connectFromLowPort(serverIPv6, lowClientPort+1)
-	waitUntil(t, "both connections in the file", func() bool { // A slow disk may have ended the wait of a SYN.
-		data, _ := os.ReadFile(filepath.Join(m.client.directory, "data", "initiators.bin"))
-		return bytes.Contains(data, binary.BigEndian.AppendUint16(nil, lowClientPort)) &&
-			bytes.Contains(data, binary.BigEndian.AppendUint16(nil, lowClientPort+1))
-	})
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
-		site.gateway.runScript("rm %q/data/connections.bin", site.directory) // as if the crash had preceded each append
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)
