@@ -190,6 +190,7 @@ func (d *daemon) createGateway() (err error) {
 		Site: d.site, Key: d.key, Genesis: d.genesis, IsNewMesh: d.isNewMesh, ReadWallClock: time.Now,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy, DisableGrants: d.settings.DisableGrants,
+		DisableStandby:         d.settings.DisableStandby,
 		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),
 		Storage: d.storage, Executor: executor, Logger: d.logger, GroupMemory: d.groupMemory, HasLostState: !d.groupMemory.IsRestored(),
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,

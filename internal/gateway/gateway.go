@@ -52,6 +52,8 @@ type Options struct {
 	DisableRateControl bool
 	// DisableGrants neither requests nor issues grants, so that moves are paced by time alone. The baseline strategies never have them.
 	DisableGrants bool
+	// DisableStandby sends no copies on suspicion. The baseline strategies never do.
+	DisableStandby bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
 	// MeteredCopyBytesPerDay caps the copies and control packets on each metered uplink.
@@ -94,8 +96,9 @@ type Gateway struct {
 	onEvent      func(Event)
 
 	tuning        Tuning
-	acceptsCopies bool             // the data plane does
-	rateLimiter   mesh.RateLimiter // the data plane, if it is one
+	acceptsCopies bool               // the data plane does
+	rateLimiter   mesh.RateLimiter   // the data plane, if it is one
+	standbyCopier mesh.StandbyCopier // likewise
 
 	withdrawnServices []mesh.ServiceID
 
@@ -168,7 +171,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
-		Budget: g.budget, Grants: g.newGrantHolder(),
+		Budget: g.budget, Grants: g.newGrantHolder(), Standbys: g.shards,
 	})
 	g.startFlows(now, source, &options)
 	g.SetAcceptsCopies(false)
@@ -288,6 +291,8 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
 		probes.SetDataPlane(dataPlane)
 	}
 	g.attachRateLimiter(dataPlane)
+	g.standbyCopier, _ = dataPlane.(mesh.StandbyCopier)
+	g.applyStandby()
 	g.copyMeter, _ = dataPlane.(mesh.CopyMeter)
 }
 

@@ -34,3 +34,8 @@ type StandbyCopier interface {
 	// first path is path and that send no copies on a second path, whichever site owns them. The routing core ends them with nil.
 	SetStandbys(path Path, standbys []Standby)
 }
+
+// PacketRetainer is a StandbyCopier that retains packets for a resend only on demand, because that has a cost.
+type PacketRetainer interface {
+	SetRetention(isEnabled bool)
+}

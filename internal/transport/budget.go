@@ -162,6 +162,8 @@ func classifyMessage(messageType wire.MessageType) mesh.MessageClass {
 	switch messageType {
 	case wire.MessagePong, wire.MessageFragmentAck, wire.MessageFlowAck, wire.MessageLegReport, wire.MessageGrant:
 		return mesh.ClassAgreed
+	case wire.MessageStandbyNotice:
+		return mesh.ClassBinding
 	}
 	return [wire.KindCount]mesh.MessageClass{
 		wire.KindProbe: mesh.ClassSearch, wire.KindRequest: mesh.ClassSearch, wire.KindLegs: mesh.ClassSearch,

@@ -40,6 +40,7 @@ type Settings struct {
 	IdleProbeInterval  time.Duration // 0 for the gateway's default
 	DisableGrants      bool
 	DisableRateControl bool
+	DisableStandby     bool
 	DisableRedundancy  bool
 	LogLevel           slog.Level
 	LogJSON            bool

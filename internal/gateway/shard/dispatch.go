@@ -57,6 +57,9 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	case messageType.Protocol() == wire.ProtocolProbe:
 		d.probes.HandleMessage(now, arrivalTime, path, message)
 		d.rates.HandleProbe(arrivalTime, path, message)
+		d.standbys.HandleProbe(path)
+	case messageType == wire.MessageStandbyNotice:
+		d.standbys.HandleNotice(now, arrivalTime, path, message)
 	case messageType == wire.MessageGrantRequest:
 		if d.issuesGrants {
 			d.grants.HandleRequest(now, arrivalTime, path, message)

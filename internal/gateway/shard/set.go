@@ -142,6 +142,7 @@ func (s *Set) publishUtilizations(now mesh.Time) {
 	for index, uplink := range s.prober.Site().Uplinks {
 		loads[index] = grant.Load{Rate: s.options.Core.MeasureUplinkRate(mesh.UplinkIndex(index)), Capacity: uplink.Capacity}
 		s.utilizations[index].Store(math.Float64bits(loads[index].GetUtilization()))
+		loads[index].Rate += s.GetStandbyRate(mesh.UplinkIndex(index))
 	}
 	if s.issuesGrants() {
 		s.ramp.SetLoads(now, &loads)
@@ -193,6 +194,7 @@ func (s *Set) SetConfig(now mesh.Time, next *config.Config, formerEndpoints tran
 		shard.transport.SetConfig(now, next)
 		shard.probes.SetConfig(now, next)
 		shard.rates.SetConfig(next)
+		shard.standbys.SetConfig(now, next)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -22,6 +23,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/standby"
 	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -43,6 +45,8 @@ type Shard struct {
 	index   int
 	thread  Thread
 	mailbox mailbox
+	// standbyRates holds the result of standby.Controller.GetCopyRates for the core.
+	standbyRates [mesh.MaxUplinks]atomic.Int64
 
 	// mutex guards the remaining fields, unless the shard is inline.
 	mutex          sync.Mutex
@@ -52,6 +56,7 @@ type Shard struct {
 	probes    *probe.Shard
 	estimator *estimator.Estimator
 	rates     *ratecontrol.Controller
+	standbys  *standby.Controller
 	loads     loadCache
 
 	grants       *grant.Issuer
@@ -99,6 +104,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 		OnSaturation: s.probes.RecordSaturation,
 	})
 	s.grants, s.queues = grant.NewIssuer(set.ramp, index, s.transport), grant.NewQueueMeter()
+	s.standbys = s.newStandbyController()
 	return s, nil
 }
 
@@ -160,8 +166,12 @@ func (s *Shard) advanceProbes(now mesh.Time) (hasTicked bool) {
 		s.isInTick, hasTicked = false, true
 		s.shareEstimates(now)
 		s.tickGrants(now)
+		s.tickStandbys(now)
 	}
 	s.probes.Advance(now)
+	if s.standbys.Advance(now) {
+		s.probes.Advance(now)
+	}
 	return hasTicked
 }
 

@@ -40,6 +40,7 @@ type settingsFile struct {
 	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
 	Redundancy        *bool             `json:"redundancy,omitzero"`
 	Grants            *bool             `json:"grants,omitzero"`
+	Standby           *bool             `json:"standby,omitzero"`
 	RateControl       *bool             `json:"rate_control,omitzero"`
 	LogLevel          string            `json:"log_level,omitzero"`
 	Uplinks           []uplinkSettings  `json:"uplinks"`
@@ -95,6 +96,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureRedundancy) {
 		file.Redundancy = new(false)
+	}
+	if l.options.DisabledFeatures.Contains(history.FeatureStandby) {
+		file.Standby = new(false)
 	}
 	for index, uplink := range site.Uplinks {
 		address := underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID, Index: mesh.UplinkIndex(index)})

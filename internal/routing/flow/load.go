@@ -7,7 +7,9 @@ import (
 
 // Load describes the owned and the inbound flows on one path.
 type Load struct {
-	Rates               [mesh.PriorityCount]units.Rate // in each direction, by priority
+	Rates [mesh.PriorityCount]units.Rate // in each direction, by priority
+	// UncopiedRates omits the flows with copies on a second path. It is positive for each priority that has another.
+	UncopiedRates       [mesh.PriorityCount]units.Rate
 	HasFlows            bool
 	HasNonCriticalFlows bool
 }
@@ -18,6 +20,9 @@ func (t *Table) MeasureLoad(path mesh.Path) (load Load) {
 	for _, base := range t.groups.ListSiteGroups(path.Site) {
 		if group := getGroup(base); group != nil && (group.Path == path || group.Second == active) && t.mayHaveFlows(base) {
 			load.Rates[group.Policy.Priority] += group.Rate()
+			if !group.Second.IsActive() {
+				load.UncopiedRates[group.Policy.Priority] += max(group.Rate(), 1)
+			}
 			load.HasFlows, load.HasNonCriticalFlows = true, load.HasNonCriticalFlows || !group.Policy.IsCritical()
 		}
 	}

@@ -93,15 +93,17 @@ type peer struct {
 	site     mesh.SiteID
 	isActive bool
 	// queues holds the groups and mirrors first, so that no number of members delays a failover, and a join follows its group.
-	queues        [2][]item
-	urgency       mesh.Urgency // the highest of the queued items
-	flushTime     mesh.Time    // mesh.Never while the queues are empty
-	preferredPath mesh.Path
-	arrivalPath   mesh.Path    // of the last message from the site
-	updates       []sentUpdate // in order of sendTime
-	inFlightCount int          // of the updates that have not timed out
-	attempt       int          // consecutive timeouts
-	silenceTime   mesh.Time    // of the first update after the last acknowledgement, or 0
+	queues    [2][]item
+	urgency   mesh.Urgency // the highest of the queued items
+	flushTime mesh.Time    // mesh.Never while the queues are empty
+	// avoidsPreferred is true once preferredPath is suspect.
+	avoidsPreferred bool
+	preferredPath   mesh.Path
+	arrivalPath     mesh.Path    // of the last message from the site
+	updates         []sentUpdate // in order of sendTime
+	inFlightCount   int          // of the updates that have not timed out
+	attempt         int          // consecutive timeouts
+	silenceTime     mesh.Time    // of the first update after the last acknowledgement, or 0
 }
 
 type sentUpdate struct {
@@ -172,14 +174,14 @@ func (o *outbox) schedulePeer(p *peer, serviceTime mesh.Time) {
 // preferPath makes path the first to be tried for its site, which must have queued items.
 func (o *outbox) preferPath(path mesh.Path) {
 	p := o.peers[path.Site]
-	p.preferredPath, p.attempt = path, 0
+	p.preferredPath, p.avoidsPreferred, p.attempt = path, false, 0
 }
 
 // recordArrival notes a message on path. After a restart or an outage, that may be the only path known to deliver.
 func (o *outbox) recordArrival(now mesh.Time, path mesh.Path) {
 	if p := o.peers[path.Site]; p != nil {
 		if p.arrivalPath = path; p.attempt >= lossAttempt && p.preferredPath != path {
-			p.preferredPath = path
+			p.preferredPath, p.avoidsPreferred = path, false
 			o.retryNow(now, path.Site)
 		}
 	}
@@ -192,6 +194,14 @@ func (o *outbox) retryNow(now mesh.Time, site mesh.SiteID) {
 		p.expediteTimeouts(now)
 		o.schedulePeer(p, now)
 		o.urgentTime = min(o.urgentTime, now)
+	}
+}
+
+// AvoidPath reports that path is suspect. The records that have taken it, such as those of its newest flows, take another at once.
+func (t *Table) AvoidPath(now mesh.Time, path mesh.Path) {
+	if p := t.outbox.peers[path.Site]; p != nil && p.preferredPath == path && !p.avoidsPreferred {
+		p.avoidsPreferred = true
+		t.outbox.retryNow(now, path.Site)
 	}
 }
 
@@ -316,7 +326,7 @@ func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path 
 	if !isLive {
 		path = p.arrivalPath
 	}
-	if path.Site == 0 || p.attempt%2 == 0 && p.preferredPath.Site != 0 {
+	if path.Site == 0 || p.attempt%2 == 0 && p.preferredPath.Site != 0 && !p.avoidsPreferred {
 		path = p.preferredPath
 	}
 	switch {
@@ -349,7 +359,7 @@ func (o *outbox) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage
 		silence = now.Sub(p.silenceTime)
 	}
 	if p.attempt > 0 {
-		p.preferredPath = path
+		p.preferredPath, p.avoidsPreferred = path, false
 	}
 	p.attempt, p.silenceTime = 0, 0
 	for _, deferredIndex := range ack.DeferredIndexes {

@@ -33,7 +33,11 @@ type dataState struct {
 	deficit                                uint32 // Expected minus Received when the latest packets arrived
 	// The arrivals of the last one or two seconds, which tell how long a silence must be to count as a miss.
 	periods  [2]arrivalPeriod
-	isMissed bool // the present silence has been reported
+	isMissed bool      // the present silence has been reported
+	missTime mesh.Time // when that was
+
+	lastArrivalTime mesh.Time       // exact, if the data plane records it
+	groups          [3]*streamGroup // that of the uplink first; all nil while nobody handles suspicions
 
 	// advanceTime is arrivalTime for the packets that arrived in order. Those that a link has held for seconds show no delivery now.
 	advanceTime mesh.Time
@@ -118,15 +122,17 @@ func (p *Shard) sampleData(now mesh.Time, monitor *Monitor) {
 	current.ReadTime = cmp.Or(current.ReadTime, now)
 	if monitor.data == nil || !current.Follows(&monitor.data.previous) {
 		monitor.data = &dataState{previous: current, compared: current, firstReadTime: current.ReadTime, showsMisses: p.options.MissCount == 1}
+		p.joinStreamGroups(monitor)
 	}
 	data := monitor.data
 	data.nextReadTime = p.tickTime.Add(p.options.TickInterval)
-	if !monitor.carriesCriticalFlows() || now < monitor.demand.throttleEndTime {
+	if !monitor.carriesCriticalFlows() && !data.isReadAlone(now) || now < monitor.demand.throttleEndTime {
 		data.nextReadTime = p.tickTime.Add(dataReadInterval)
 	}
 	if current.ReadTime <= data.previous.ReadTime {
 		return
 	}
+	data.recordArrivalTime(&current)
 	previous := data.previous
 	data.previous = current
 	if current.Expected != previous.Expected {
@@ -169,7 +175,8 @@ func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh
 	readTime, period := data.previous.ReadTime, &data.periods[0]
 	if packetCount == 0 {
 		if !data.isMissed && data.silentSince != 0 && readTime.Sub(data.silentSince) >= data.getSilenceLimit() && data.showsMisses {
-			data.isMissed = true
+			data.isMissed, data.missTime = true, now
+			p.suspectDenseStream(now, monitor)
 			p.handleMiss(now, monitor, now, data.silentSince)
 		}
 		return

@@ -53,6 +53,7 @@ type test struct {
 	lastRequestTime mesh.Time
 	requestCount    int
 	isDemanded      bool // for a cause other than a miss
+	isReported      bool // as a Suspicion
 }
 
 // cause is why a test runs. The zero value is a demand for a recent round trip.

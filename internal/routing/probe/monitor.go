@@ -52,6 +52,7 @@ type Monitor struct {
 	echoArrivalTime      mesh.Time     // when that echo first arrived
 	outboundDeliveryTime mesh.Time     // the peer has counted a probe or data packet that was sent after it
 	lastTestTime         mesh.Time
+	alarmTime            mesh.Time // of the latest Suspicion at either end
 	lastReplyTime        mesh.Time
 	outageStartTime      mesh.Time // when the state last left StateAlive
 	outageOnsetTime      mesh.Time // getOnsetTime at that time

@@ -263,10 +263,10 @@ func (p *Shard) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) 
 	return selected.Path, selected.roundTrip, true
 }
 
-// getControlCost ranks responsive paths before overdue ones, unmetered before metered, and then by round-trip time.
+// getControlCost ranks responsive paths before overdue and suspect ones, unmetered before metered, and then by round-trip time.
 func (m *Monitor) getControlCost(now mesh.Time) time.Duration {
 	cost := m.roundTrip + time.Duration(m.MeteredCount)*time.Minute
-	if m.IsOverdue(now) {
+	if m.IsOverdue(now) || m.HasSuspicion() {
 		cost += time.Hour
 	}
 	return cost

@@ -79,6 +79,10 @@ type Shard struct {
 	exhaustedUplinks mesh.UplinkSet    // see SetCopyStates
 	withdrawals      []wire.Withdrawal // of the local site, the most severe first
 
+	onSuspicion       func(now mesh.Time, monitor *Monitor, suspicion Suspicion) // may be nil
+	streamGroups      []*streamGroup
+	streamGroupsByKey map[streamGroupKey]*streamGroup
+
 	testedMonitors []*Monitor // those with a running test, which cannot wait for a tick
 	testDeadline   mesh.Time
 	budget         budget
@@ -105,7 +109,7 @@ type Shard struct {
 func NewShard(now mesh.Time, options Options) *Shard {
 	p := &Shard{
 		options: options, config: options.Config, site: options.Config.Site(options.Site), estimator: options.Estimator,
-		testDeadline: mesh.Never, tickTime: now, resumeTime: now,
+		testDeadline: mesh.Never, tickTime: now, resumeTime: now, streamGroupsByKey: map[streamGroupKey]*streamGroup{},
 	}
 	p.budget.refill(0, 0)
 	return p
@@ -175,6 +179,7 @@ func (p *Shard) ContinueTick(now mesh.Time) bool {
 	if p.hasRemovals {
 		p.deleteRemovedMonitors(now)
 	}
+	p.reviewStreamGroups(now)
 	if p.estimator.Update(now) {
 		p.sendUnsentReports(now)
 	}

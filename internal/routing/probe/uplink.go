@@ -96,6 +96,9 @@ func (p *Shard) getGroupStatus(monitor *Monitor, relay *Peer) GroupStatus {
 	return status
 }
 
+// IsDrained reports whether an uplink at either end of the path of monitor is drained.
+func (p *Shard) IsDrained(monitor *Monitor) bool { return p.isDrained(monitor.Path, monitor.Peer, nil) }
+
 // isDrained reports whether an uplink on path is drained. remote and relay may be nil.
 func (p *Shard) isDrained(path mesh.Path, remote, relay *Peer) bool {
 	isDrainedAt := func(peer *Peer, uplink mesh.UplinkIndex) bool {

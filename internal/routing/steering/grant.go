@@ -27,6 +27,7 @@ func (s *Steering) describeGrants(now mesh.Time, described *selector.Group) {
 		return
 	}
 	s.setGrants(now, described.Paths)
+	s.grantStandbyUplink(now, described)
 	if described.Service != nil {
 		s.setGrants(now, described.Service.OtherPaths)
 	}
@@ -57,7 +58,8 @@ func (s *Steering) isInShare(plan *selector.Plan, group *flow.Group) bool {
 // requestGrant asks for the admission of a group that plan has left on its path.
 func (s *Steering) requestGrant(now mesh.Time, plan *selector.Plan, group *flow.Group) {
 	demand, priority := plan.Demand, group.Policy.Priority
-	if demand.Uplinks == 0 || group.IsDwelling(now) && !plan.OverridesDwell || !s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
+	if demand.Uplinks == 0 || group.IsDwelling(now) && !plan.OverridesDwell || s.awaitsStandby(now, group) ||
+		!s.grants.IsRequestDue(now, demand.Path.Site, priority, demand.Uplinks) {
 		return
 	}
 	added := wire.Demand{Uplinks: demand.Uplinks, Alternatives: demand.Alternatives}

@@ -186,6 +186,9 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	if current.Liveness != selector.LivenessUp {
 		s.markFailing(u)
 		s.renewSlowAlternatives(now, u)
+		if u.monitor != nil && u.monitor.HasSuspicion() {
+			s.table.PathGroups().AvoidPath(now, u.path)
+		}
 		return
 	}
 	reviewInterval := selector.ReviewInterval

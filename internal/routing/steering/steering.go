@@ -35,6 +35,7 @@ type Options struct {
 	Sender   pathgroup.Sender
 	Budget   *budget.Budget
 	Grants   *grant.Holder // may be nil
+	Standbys Standbys
 }
 
 // Steering implements flow.Selector.
@@ -47,6 +48,7 @@ type Steering struct {
 	planner  *selector.Planner
 	table    *flow.Table
 	grants   *grant.Holder
+	standbys Standbys
 
 	budget        *budget.Budget
 	acceptsCopies bool
@@ -85,9 +87,9 @@ type Steering struct {
 func New(now mesh.Time, options Options) *Steering {
 	return &Steering{
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
-		planner:            selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
-		budget:             options.Budget,
-		grants:             options.Grants,
+		planner: selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
+		budget:  options.Budget,
+		grants:  options.Grants, standbys: options.Standbys,
 		inUseByPath:        make(map[mesh.Path]*pathInUse),
 		services:           make(map[serviceKey]serviceChoice),
 		searches:           make(map[searchKey]*pathSearch),

@@ -1,0 +1,225 @@
+package standby
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	// maxWaitDuration is how long flows wait for a standby before they ask for the grant of a move instead.
+	maxWaitDuration = 1200 * time.Millisecond
+	// maxUngrantedRate bounds the copies of one path that no hub admits, apart from those of critical and interactive flows.
+	// A thousand such paths then add less than a small trunk carries.
+	maxUngrantedRate = 600 * units.Kbit
+	// maxSharedResendRate is the rate of one priority on one path up to which a resend is too small to matter, even if all sites send one.
+	maxSharedResendRate = 100 * units.Kbit
+	// lossyPercent is the loss from which a tunnel is the standby only if no other can be.
+	lossyPercent = 2
+)
+
+// candidate is a tunnel that may be a standby now.
+type candidate struct {
+	*probe.Monitor
+	isLossy   bool
+	latencyMs float64
+}
+
+// compareClass orders candidates by what matters more than the room of their uplinks.
+func (c candidate) compareClass(other candidate) int {
+	if c.MeteredCount == other.MeteredCount && c.isLossy != other.isLossy {
+		if c.isLossy {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Compare(c.MeteredCount, other.MeteredCount)
+}
+
+// use records the standby of one priority on one path.
+type use struct {
+	tunnel mesh.Path
+	time   mesh.Time // when it last carried copies
+}
+
+// isBinding reports whether the tunnel may be replaced only if it is down (P5).
+func (u use) isBinding(now mesh.Time) bool {
+	return u.tunnel.Site != 0 && now.Sub(u.time) <= mesh.MinDwellTime
+}
+
+// reviewCandidates lists the candidates of e, best first, and describes the tunnels for the next notice.
+//
+// A tunnel that shares no uplink with the suspect path needs only a round trip within the window (P4). One that shares
+// an uplink may share the fault, and a metered one costs money, so those need a round trip during the silence.
+func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
+	probes, path := c.options.Probes, e.monitor.Path
+	e.candidates, e.answered, e.down = e.candidates[:0], 0, 0
+	if e.rates == (Rates{}) && e.hasExchanged() || e.isRefused {
+		return
+	}
+	for _, monitor := range e.monitor.Peer.Monitors() {
+		tunnel, roundTripTime := monitor.Path, monitor.LastRoundTripTime()
+		if monitor == e.monitor || tunnel.IsRelayed() {
+			continue
+		}
+		hasAnswered := monitor.State() == probe.StateAlive && roundTripTime > e.SilenceTime
+		if hasAnswered {
+			e.answered = e.answered.With(tunnel)
+		} else if monitor.State() >= probe.StateDown && !e.received.Answered.Contains(tunnel) {
+			e.down = e.down.With(tunnel)
+		}
+		isDisjoint := tunnel.Local != path.Local && tunnel.Remote != path.Remote
+		isPresumedAlive := isDisjoint && monitor.MeteredCount == 0 && monitor.State() == probe.StateAlive && !monitor.IsOverdue(now) &&
+			now.Sub(roundTripTime) < mesh.MaxMeasurementAge && !probes.CrossesSilentLink(now, monitor)
+		if (hasAnswered || e.received.Answered.Contains(tunnel) || isPresumedAlive) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
+			estimate := monitor.Estimate(now)
+			e.candidates = append(e.candidates, candidate{monitor, estimate.Lower.LossPercent > lossyPercent, estimate.Mean.LatencyMs})
+		}
+	}
+	slices.SortStableFunc(e.candidates, func(a, b candidate) int { return cmp.Or(a.compareClass(b), cmp.Compare(a.latencyMs, b.latencyMs)) })
+}
+
+// isExcluded reports whether tunnel is down, is gone, or may carry no copies.
+func (c *Controller) isExcluded(e *episode, tunnel mesh.Path) bool {
+	monitor := c.options.Probes.MonitorPath(tunnel)
+	return monitor == nil || (e.down | e.received.Down).Contains(tunnel) || c.options.Probes.GetCopyState(monitor) == mesh.CopiesRefused
+}
+
+// chooseStandby keeps, replaces or admits the standby of priority. It must follow the calls for the higher priorities.
+func (c *Controller) chooseStandby(now mesh.Time, e *episode, priority int) {
+	if priority == 0 {
+		e.choice.Waiting = 0
+	}
+	standby := &e.choice.Standbys[priority]
+	if standby.Site != 0 && (e.isRefused || c.isExcluded(e, *standby)) {
+		*standby = mesh.Path{}
+	}
+	if e.rates[priority] == 0 {
+		return
+	}
+	uses := c.uses[e.monitor.Path]
+	if standby.Site == 0 {
+		var previous use
+		if uses != nil {
+			previous = uses[priority]
+		}
+		*standby = c.admitStandby(now, e, priority, previous)
+	}
+	if standby.Site == 0 {
+		return
+	}
+	if uses == nil {
+		uses = new([mesh.PriorityCount]use)
+		c.uses[e.monitor.Path] = uses
+	}
+	uses[priority] = use{tunnel: *standby, time: now}
+	if !e.IsShared || priority <= policy.LowestInteractivePriority || e.rates[priority] <= maxSharedResendRate {
+		e.choice.Resent = e.choice.Resent.With(priority)
+	}
+}
+
+// admitStandby returns a tunnel that has room for the copies of priority, or the zero Path. previous is the last standby of those flows.
+func (c *Controller) admitStandby(now mesh.Time, e *episode, priority int, previous use) mesh.Path {
+	isBound := previous.isBinding(now) && !c.isExcluded(e, previous.tunnel)
+	eligible := make([]candidate, 0, mesh.MaxUplinks*mesh.MaxUplinks)
+	var uplinks mesh.UplinkSet
+	for _, next := range e.candidates {
+		if (len(eligible) == 0 || next.compareClass(eligible[0]) == 0) && (!isBound || next.Path == previous.tunnel) &&
+			len(c.policies.list(c.options.Config, priority, next.Attributes)) > 0 {
+			eligible, uplinks = append(eligible, next), uplinks.With(next.Path.Local, true)
+		}
+	}
+	if len(eligible) == 0 {
+		return mesh.Path{}
+	}
+	// As for moves, critical flows need no grant, nor does a tunnel that crosses no trunk. A hub does not see the bottleneck of a metered one.
+	if index := slices.IndexFunc(eligible, func(next candidate) bool { return next.LocalTrunk == next.NextTrunk }); index >= 0 {
+		return eligible[index].Path
+	}
+	hasRamp := c.options.IssuesGrants()
+	if priority <= policy.LowestCriticalPriority || eligible[0].MeteredCount > 0 || !hasRamp && c.isLightLoad(now, e, priority) {
+		return eligible[0].Path
+	}
+	if !hasRamp || now.Sub(e.startTime) >= maxWaitDuration && e.monitor.State() < probe.StateDown {
+		return mesh.Path{}
+	}
+	if e.choice.Waiting == 0 {
+		if uplink, isAdmitted := c.options.Ramp.ReserveCopies(now, priority, uplinks, e.rates[priority]); isAdmitted {
+			return eligible[slices.IndexFunc(eligible, func(next candidate) bool { return next.Path.Local == uplink })].Path
+		}
+	}
+	e.choice.Waiting = e.choice.Waiting.With(priority)
+	return mesh.Path{}
+}
+
+// isLightLoad reports whether the copies of priority can overload nothing that other sites need. If an
+// uplink at either end is silent as a whole, no other site has the same reason to copy.
+func (c *Controller) isLightLoad(now mesh.Time, e *episode, priority int) bool {
+	var rate units.Rate
+	for lower := policy.LowestInteractivePriority + 1; lower <= priority; lower++ {
+		rate += e.rates[lower]
+	}
+	return rate <= maxUngrantedRate || e.received.IsUplinkSilent || c.isUplinkSilent(now, e)
+}
+
+// isUplinkSilent reports whether nothing has arrived on the local uplink of e in the second half of its silence.
+func (c *Controller) isUplinkSilent(now mesh.Time, e *episode) bool {
+	return c.options.Probes.GetUplinkArrivalTime(e.monitor.Path.Local) < now.Add(-now.Sub(e.SilenceTime)/2)
+}
+
+// testPaths starts the tests that end a wrong suspicion, that show a dead standby, and that make tunnels candidates.
+func (c *Controller) testPaths(now mesh.Time, e *episode) {
+	probes := c.options.Probes
+	// A hub leaves the tests to its peers, unless one of their packets shows that the path may work.
+	leavesTests := e.isChooser && c.options.Config.MayHaveManyPeers(c.options.Site)
+	if !leavesTests || e.monitor.LastArrivalTime() > e.startTime {
+		probes.Suspect(now, e.monitor, e.SilenceTime)
+	}
+	hasFreeCandidate := len(e.candidates) > 0 && e.candidates[0].MeteredCount == 0
+	e.awaitsAnswer = len(e.candidates) == 0 && e.rates != Rates{} && !e.isRefused
+	if e.rates == (Rates{}) || e.isRefused || leavesTests && hasFreeCandidate {
+		return
+	}
+	needsMetered := !hasFreeCandidate && slices.Max(e.rates[:policy.LowestInteractivePriority+1]) > 0
+	for tunnel, attributes := range probes.Tunnels(e.monitor.Peer.Site) {
+		isNeeded := slices.Contains(e.applied[:], tunnel) || !hasFreeCandidate && attributes.MeteredCount == 0 ||
+			needsMetered && !e.monitor.Peer.Site.Uplinks[tunnel.Remote].Metered // Only its own site can open a metered uplink's NAT at once.
+		if isNeeded && tunnel != e.monitor.Path && !(e.tested | e.answered).Contains(tunnel) {
+			e.tested = e.tested.With(tunnel)
+			probes.Test(now, probes.MonitorPath(tunnel))
+		}
+	}
+}
+
+// policyIndex caches the results of list for one configuration.
+type policyIndex map[policyKey][]uint32
+
+type policyKey struct {
+	priority   int
+	transports policy.TransportSet
+}
+
+// list returns the IDs of the policies with priority whose flows may be copied to a tunnel with attributes, in ascending order.
+func (x policyIndex) list(active *config.Config, priority int, attributes probe.Attributes) []uint32 {
+	if attributes.MeteredCount > 0 && priority > policy.LowestInteractivePriority {
+		return nil
+	}
+	key := policyKey{priority, attributes.Transports}
+	ids, exists := x[key]
+	if !exists {
+		for _, flowPolicy := range active.Policies.All() {
+			if flowPolicy.Priority == priority && flowPolicy.Transports.ContainsAll(attributes.Transports) {
+				ids = append(ids, uint32(flowPolicy.ID))
+			}
+		}
+		slices.Sort(ids)
+		x[key] = ids
+	}
+	return ids
+}

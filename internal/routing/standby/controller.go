@@ -1,0 +1,258 @@
+// Package standby copies the flows of a suspect path to another tunnel, until the path answers or the flows have moved.
+//
+// Either end may suspect a path (package probe), and tells the other in a notice. One of them, the chooser, picks a standby for each
+// priority (choose.go), and both copy to it. The chooser is the hub, if the path has one, because only a hub knows what room its
+// uplinks have: its notice is also its grant. A standby is chosen at the suspicion and not before, so a healthy path costs nothing.
+//
+// Copies are no path change (P5), so a wrong suspicion costs only a round trip of copies. The package does no I/O and no locking.
+package standby
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/grant"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// minFeatureLevel is the lowest that a peer must support to be sent a notice.
+	minFeatureLevel config.FeatureLevel = 5
+	// bindingTimeout is how long an episode waits for the flows that the other end started on the path before it knew (P6).
+	bindingTimeout = time.Second
+)
+
+// Rates holds the rates of some flows in each direction, by priority. It is positive for every priority that has flows.
+type Rates = [mesh.PriorityCount]units.Rate
+
+// Options configures a Controller.
+type Options struct {
+	Site   mesh.SiteID
+	Config *config.Config
+	Probes *probe.Shard
+	Peers  grant.Peers
+	// Ramp admits the copies while IssuesGrants returns true.
+	Ramp         *grant.Ramp
+	IssuesGrants func() bool
+	// MeasureRates returns those of the flows whose first path is path, and that send no copies on a second path.
+	MeasureRates func(path mesh.Path) Rates
+}
+
+// Controller holds the standbys of the paths of one shard.
+type Controller struct {
+	options Options
+	copier  mesh.StandbyCopier // nil while there is none
+
+	episodesByPath map[mesh.Path]*episode
+	episodes       []*episode
+	hasNewInput    bool // some episode has
+	copyRates      [mesh.MaxUplinks]units.Rate
+	// uses holds the standbys that a chooser has used within the dwell time (P5).
+	uses       map[mesh.Path]*[mesh.PriorityCount]use
+	expiryTime mesh.Time // of the next use
+	policies   policyIndex
+
+	reviewed []*episode
+	buffer   []byte
+}
+
+// episode is the time from the suspicion of a path until it answers, or has no flows.
+type episode struct {
+	monitor *probe.Monitor
+	probe.Suspicion
+	startTime   mesh.Time
+	isChooser   bool
+	isRefused   bool // by the peer
+	hasNewInput bool
+	rates       Rates
+
+	choice  wire.StandbyChoice
+	applied [mesh.PriorityCount]mesh.Path // the standbys that the data plane has
+	exchange
+	candidates []candidate // as of the latest review
+}
+
+// New returns a Controller that refuses standbys until it has a data plane.
+func New(options Options) *Controller {
+	return &Controller{
+		options: options, episodesByPath: map[mesh.Path]*episode{}, uses: map[mesh.Path]*[mesh.PriorityCount]use{}, policies: policyIndex{},
+	}
+}
+
+// SetDataPlane ends the standbys of the previous data plane. copier may be nil.
+func (c *Controller) SetDataPlane(copier mesh.StandbyCopier) {
+	for _, e := range c.episodes {
+		c.endEpisode(e)
+	}
+	c.copier, c.episodes, c.copyRates = copier, nil, [mesh.MaxUplinks]units.Rate{}
+	c.options.Probes.SetSuspicionHandler(nil)
+	if copier != nil {
+		c.options.Probes.SetSuspicionHandler(c.handleSuspicion)
+	}
+}
+
+// SetConfig activates next, whose policies apply to the running copies at once. It must follow probe.Shard.SetConfig.
+func (c *Controller) SetConfig(now mesh.Time, next *config.Config) {
+	c.options.Config = next
+	clear(c.policies)
+	c.deleteEndedEpisodes(now)
+	for _, e := range c.episodes {
+		if e.applied != [mesh.PriorityCount]mesh.Path{} {
+			c.applyChoice(now, e)
+		}
+	}
+}
+
+func (c *Controller) handleSuspicion(now mesh.Time, monitor *probe.Monitor, suspicion probe.Suspicion) {
+	e := c.episodesByPath[monitor.Path]
+	if e == nil && c.options.Peers.GetMaxFeatureLevel(monitor.Path.Site) >= minFeatureLevel {
+		e = c.startEpisode(now, monitor, suspicion)
+	}
+	if e != nil {
+		e.IsShared = e.IsShared || suspicion.IsShared
+	}
+}
+
+func (c *Controller) startEpisode(now mesh.Time, monitor *probe.Monitor, suspicion probe.Suspicion) *episode {
+	active, local, remote := c.options.Config, c.options.Site, monitor.Path.Site
+	e := &episode{monitor: monitor, Suspicion: suspicion, startTime: now, isChooser: local < remote, hasNewInput: true}
+	if isHub := active.MayHaveManyPeers(local); isHub != active.MayHaveManyPeers(remote) {
+		e.isChooser = isHub
+	}
+	c.episodesByPath[monitor.Path], c.episodes, c.hasNewInput = e, append(c.episodes, e), true
+	return e
+}
+
+func (c *Controller) endEpisode(e *episode) {
+	delete(c.episodesByPath, e.monitor.Path)
+	if e.applied != [mesh.PriorityCount]mesh.Path{} {
+		c.copier.SetStandbys(e.monitor.Path, nil)
+	}
+}
+
+// deleteEndedEpisodes ends the episodes whose path has completed a round trip that began after the suspicion, or has no flows.
+func (c *Controller) deleteEndedEpisodes(now mesh.Time) {
+	c.episodes = slices.DeleteFunc(c.episodes, func(e *episode) bool {
+		hasAnswered := e.monitor.State() == probe.StateAlive && e.monitor.LastRoundTripTime() > e.startTime
+		isIdle := e.rates == Rates{} && !e.monitor.CarriesFlows() && now.Sub(e.startTime) >= bindingTimeout
+		hasEnded := hasAnswered || isIdle || e.monitor.IsRemoved()
+		if hasEnded {
+			c.endEpisode(e)
+		}
+		return hasEnded
+	})
+}
+
+// Tick reviews every episode. It must follow the tick of the probes and that of the grants.
+func (c *Controller) Tick(now mesh.Time) {
+	if now >= c.expiryTime {
+		c.expiryTime = now.Add(mesh.MinDwellTime)
+		maps.DeleteFunc(c.uses, func(_ mesh.Path, uses *[mesh.PriorityCount]use) bool {
+			return !slices.ContainsFunc(uses[:], func(u use) bool { return u.isBinding(now) })
+		})
+	}
+	if len(c.episodes) == 0 {
+		return
+	}
+	c.deleteEndedEpisodes(now)
+	c.reviewEpisodes(now, c.episodes)
+	c.copyRates = [mesh.MaxUplinks]units.Rate{}
+	for _, e := range c.episodes {
+		for priority, standby := range e.applied {
+			if standby.Site != 0 {
+				c.copyRates[standby.Local] += e.rates[priority]
+			}
+		}
+	}
+}
+
+// Advance reviews the episodes that have had a suspicion, a notice or an answer since the previous call.
+// It reports whether there were any, whose tests the probes must then send.
+func (c *Controller) Advance(now mesh.Time) bool {
+	if !c.hasNewInput {
+		return false
+	}
+	c.reviewed = c.reviewed[:0]
+	for _, e := range c.episodes {
+		if e.hasNewInput {
+			c.reviewed = append(c.reviewed, e)
+		}
+	}
+	c.reviewEpisodes(now, c.reviewed)
+	return true
+}
+
+// HandleProbe must follow each probe that arrives on path. It may be the answer for which an episode without a standby waits.
+func (c *Controller) HandleProbe(path mesh.Path) {
+	if len(c.episodes) == 0 {
+		return
+	}
+	for _, monitor := range c.options.Probes.FindPeer(path.Site).Monitors() {
+		if e := c.episodesByPath[monitor.Path]; e != nil && e.awaitsAnswer {
+			e.hasNewInput, c.hasNewInput = true, true
+		}
+	}
+}
+
+// reviewEpisodes serves each priority on all paths before the next.
+func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
+	c.hasNewInput = false
+	for _, e := range episodes {
+		e.hasNewInput, e.rates = false, c.options.MeasureRates(e.monitor.Path)
+		c.reviewCandidates(now, e)
+	}
+	for priority := range mesh.PriorityCount {
+		for _, e := range episodes {
+			if e.isChooser {
+				c.chooseStandby(now, e, priority)
+			}
+		}
+	}
+	for _, e := range episodes {
+		if e.choice.Standbys != e.applied {
+			c.applyChoice(now, e)
+		}
+		c.sendNotice(now, e)
+		c.testPaths(now, e)
+	}
+}
+
+// applyChoice passes the standbys of e to the data plane.
+func (c *Controller) applyChoice(now mesh.Time, e *episode) {
+	// The first lost packet left before the silence showed at the other end, and jitter may have delayed the last that arrived.
+	const resendMargin = 20 * time.Millisecond
+	resendTime := max(e.SilenceTime.Add(-e.monitor.RoundTrip()-resendMargin), now.Add(-mesh.MaxResendDuration))
+	var standbys []mesh.Standby
+	for priority, tunnel := range e.choice.Standbys {
+		if tunnel.Site == 0 {
+			continue
+		}
+		attributes, exists := c.options.Probes.DescribePath(tunnel)
+		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, attributes)}
+		if e.choice.Resent.Contains(priority) {
+			standby.ResendTime = resendTime
+		}
+		if exists && len(standby.Policies) > 0 {
+			standbys = append(standbys, standby)
+		}
+	}
+	e.applied = e.choice.Standbys
+	c.copier.SetStandbys(e.monitor.Path, standbys)
+}
+
+// FindStandby returns the standby of the flows of priority on path, or the zero Path. isWaiting means that they get one once it has room.
+func (c *Controller) FindStandby(now mesh.Time, path mesh.Path, priority int) (standby mesh.Path, isWaiting bool) {
+	e := c.episodesByPath[path]
+	if e == nil {
+		return mesh.Path{}, false
+	}
+	return e.applied[priority], e.choice.Waiting.Contains(priority) && now.Sub(e.startTime) < maxWaitDuration
+}
+
+// GetCopyRates returns the rate of the copies on each local uplink, in each direction, as of the latest tick.
+func (c *Controller) GetCopyRates() [mesh.MaxUplinks]units.Rate { return c.copyRates }
