@@ -185,14 +185,18 @@ func (g *Gateway) startFlows(now mesh.Time, random rand.Source, options *Options
 	g.adapter = legacy.NewAdapter(legacy.Options{Site: options.Site, Seed: options.Seed, Transport: g.transport, Router: g.shards})
 	flowOptions := flow.Options{
 		Site: options.Site, GetRoutes: g.routes.Table, Random: random, Selector: (*lockingSelector)(g), Sender: g.adapter,
-		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnEvent: options.OnFlowEvent, OnPathUse: g.shards.RecordPathUse,
+		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnPathUse: g.shards.RecordPathUse,
 		HasSession: func(site mesh.SiteID) bool { return g.transport.GetWireVersion(site) != 0 },
 	}
 	if flowOptions.Memory == nil {
 		flowOptions.Memory = new(mesh.HeapMemory)
 	}
-	if flowOptions.OnEvent == nil {
-		flowOptions.OnEvent = func(flow.Event) {}
+	onFlowEvent := options.OnFlowEvent
+	flowOptions.OnEvent = func(event flow.Event) {
+		g.shards.RecordUnlockedWork()
+		if onFlowEvent != nil {
+			onFlowEvent(event)
+		}
 	}
 	g.flows = flow.NewTable(now, flowOptions)
 	g.groups = g.flows.PathGroups()

@@ -18,7 +18,7 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
-// After a wake-up that has stopped busy shards, the core pauses for shardTimeRatio times its duration, but at most
+// After a wake-up that has stopped busy shards, the core pauses for shardTimeRatio times as long as it did, but at most
 // for maxCorePause. A burst of events would otherwise keep them stopped, so that they ran one at a time.
 const (
 	shardTimeRatio = 4
@@ -161,12 +161,8 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 	var timerErr error
 	var resumeTime mesh.Time
 	runWakeup := func(quietTime mesh.Time, callerTask Task) {
-		startTime := clock.Read()
-		if startTime < resumeTime {
-			time.Sleep(resumeTime.Sub(startTime))
-			startTime = clock.Read()
-		}
-		g.Shards().BeginWakeup()
+		time.Sleep(resumeTime.Sub(clock.Read()))
+		g.Shards().BeginWakeup(clock.Read)
 		// Tasks are taken before the clock is read. Wherever the process is paused,
 		// a request is therefore never decided at a time before it was made.
 		tasks = l.takeTasks(tasks)
@@ -183,9 +179,8 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 		for flush := range l.flushSubscribers.all {
 			flush(now, g)
 		}
-		if g.Shards().EndWakeup() {
-			endTime := clock.Read()
-			resumeTime = endTime.Add(min(shardTimeRatio*endTime.Sub(startTime), maxCorePause))
+		if stopDuration := g.Shards().EndWakeup(); stopDuration > 0 {
+			resumeTime = clock.Read().Add(min(shardTimeRatio*stopDuration, maxCorePause))
 		}
 		network.Flush()
 		if err := l.poller.setDeadline(g.NextDeadline()); err != nil {

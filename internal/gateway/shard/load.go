@@ -53,6 +53,7 @@ func (s *Set) publishLoads(now mesh.Time) {
 	for _, path := range s.stalePaths {
 		if index := s.group.Sharding.FindIndex(path.Site); !isSummed[path] {
 			isSummed[path] = true
+			s.RecordUnlockedWork()
 			loadsByShard[index] = append(loadsByShard[index], pathLoad{path, s.options.Core.MeasureLoad(path)})
 		}
 	}

@@ -4,12 +4,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// maxSingleReadCount reads of single shards in one wake-up may each wait for their shard. Further ones share one Lock.
-const maxSingleReadCount = 4
+const (
+	// maxSingleReadCount reads of single shards in one wake-up may each wait for their shard. Further ones share one Lock.
+	maxSingleReadCount = 4
+	// maxUnlockedWorkCount tasks or flow events without a Lock take about as long as the next Lock waits for busy shards.
+	maxUnlockedWorkCount = 64
+)
 
 // gate stops every shard at the end of its current step. Without it, the core would wait for the steps of busy shards one after another.
 type gate struct {
@@ -49,43 +54,64 @@ func (s *Shard) unlock() {
 }
 
 // lockState is the core's side of the locks.
+//
+// During a wake-up the shards stay locked after an Unlock, so that the core waits for busy shards once for a series of calls.
+// That hold ends as soon as the core has turned to work that does not need them.
 type lockState struct {
-	depth           int
-	isInWakeup      bool // between BeginWakeup and EndWakeup
-	isHeld          bool // depth includes one for the wake-up
-	singleReadCount int  // in this wake-up
-	wasContended    bool // a Lock of this wake-up found a shard at work
+	depth             int
+	isHeld            bool // depth includes one for the hold
+	unlockedWorkCount int  // since the latest Lock
+
+	readClock       func() mesh.Time // nil outside a wake-up
+	singleReadCount int              // in this wake-up
+	contentionTime  mesh.Time        // when the present Lock found a shard at work, or 0
+	stopDuration    time.Duration    // of such Locks in this wake-up
 }
 
-// BeginWakeup makes the next Lock last until EndWakeup, so that the core waits for busy shards
-// once and not for each of its calls. A driver whose shards run concurrently calls both around each wake-up of the core.
-func (s *Set) BeginWakeup() {
-	s.locks.isInWakeup, s.locks.singleReadCount, s.locks.wasContended = true, 0, false
+// BeginWakeup lets each Lock hold the shards until EndWakeup at the latest. A driver whose shards run concurrently calls both
+// around each wake-up of the core.
+func (s *Set) BeginWakeup(readClock func() mesh.Time) {
+	s.locks.readClock, s.locks.singleReadCount, s.locks.stopDuration = readClock, 0, 0
 }
 
-// EndWakeup ends a BeginWakeup, and reports whether the wake-up has stopped a shard that had work.
-func (s *Set) EndWakeup() (wasContended bool) {
+// EndWakeup ends a BeginWakeup, and returns for how long the wake-up has stopped shards that had work.
+func (s *Set) EndWakeup() time.Duration {
+	s.releaseHold()
+	s.locks.readClock = nil
+	return s.locks.stopDuration
+}
+
+// RecordUnlockedWork notes that the core has done one item of work that needs no shard, such as a task or a flow's event.
+func (s *Set) RecordUnlockedWork() {
+	if s.locks.unlockedWorkCount++; s.locks.unlockedWorkCount >= maxUnlockedWorkCount && s.locks.depth == 1 {
+		s.releaseHold()
+	}
+}
+
+func (s *Set) releaseHold() {
 	if s.locks.isHeld {
+		s.locks.isHeld = false
 		s.Unlock()
 	}
-	s.locks.isInWakeup, s.locks.isHeld = false, false
-	return s.locks.wasContended
 }
 
 // Lock gives the core exclusive access to every shard, which answers no packet until the matching Unlock. Calls may be nested.
 func (s *Set) Lock() {
+	s.locks.unlockedWorkCount = 0
 	if s.locks.depth++; s.locks.depth > 1 || s.isInline {
 		return
 	}
 	s.gate.close()
 	for _, shard := range s.shards {
 		if !shard.mutex.TryLock() {
-			s.locks.wasContended = true
+			if s.locks.readClock != nil && s.locks.contentionTime == 0 {
+				s.locks.contentionTime = s.locks.readClock()
+			}
 			shard.mutex.Lock()
 		}
 		shard.isLockedByCore = true
 	}
-	if s.locks.isInWakeup {
+	if s.locks.readClock != nil {
 		s.locks.depth++
 		s.locks.isHeld = true
 	}
@@ -106,6 +132,10 @@ func (s *Set) Unlock() {
 		}
 	}
 	s.gate.open()
+	if s.locks.contentionTime != 0 {
+		s.locks.stopDuration += s.locks.readClock().Sub(s.locks.contentionTime)
+		s.locks.contentionTime = 0
+	}
 }
 
 // lockEach iterates over the shards between Lock and Unlock.
@@ -119,7 +149,7 @@ func (s *Set) lockEach(yield func(*Shard) bool) {
 func (s *Set) readShard(site mesh.SiteID, read func(*Shard)) {
 	shard := s.findShard(site)
 	s.locks.singleReadCount++
-	if s.locks.depth > 0 || s.locks.isInWakeup && s.locks.singleReadCount > maxSingleReadCount {
+	if s.locks.depth > 0 || s.locks.readClock != nil && s.locks.singleReadCount > maxSingleReadCount {
 		s.Lock()
 		defer s.Unlock()
 	} else {

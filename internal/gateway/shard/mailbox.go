@@ -37,8 +37,9 @@ type queuedTask struct {
 
 // mailbox is the queue of tasks for one thread. Any thread may post.
 type mailbox struct {
-	wake  func()
-	batch []queuedTask // scratch space of the receiving thread
+	wake   func()
+	onTask func()       // optional; called before each task
+	batch  []queuedTask // scratch space of the receiving thread
 	// firstPostTime is that of the first task, or 0 if there is none. It changes under mutex.
 	firstPostTime atomic.Int64
 
@@ -93,6 +94,9 @@ func (m *mailbox) runTasks(now, maxPostTime mesh.Time, maxCount int) {
 	m.runCount += uint64(count)
 	m.mutex.Unlock()
 	for _, task := range m.batch {
+		if m.onTask != nil {
+			m.onTask()
+		}
 		task.run(now)
 	}
 	clear(m.batch)

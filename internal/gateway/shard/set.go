@@ -71,7 +71,7 @@ func NewSet(now mesh.Time, options Options) (*Set, error) {
 		options: options, isInline: len(threads) == 0, clock: newTickClock(now, options.TickInterval), wireVersions: map[mesh.SiteID]uint8{},
 	}
 	s.clock.nextTickTime = now.Add(options.TickInterval * 3 / 4) // The shards have finished their ticks by then.
-	s.mailbox.wake = options.Threads.WakeCore
+	s.mailbox.wake, s.mailbox.onTask = options.Threads.WakeCore, s.RecordUnlockedWork
 	s.group.Sharding = mesh.Sharding{Count: len(threads), FirstSite: options.Threads.FirstSite}
 	s.group.Post = func(now mesh.Time, index int, task transport.Task) {
 		s.shards[index].post(now, deliverPacket, func(now mesh.Time) { task(now, s.shards[index].transport) })
