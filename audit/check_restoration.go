@@ -34,6 +34,11 @@ func (r *record) classifyRestorations(f *flowHistory) {
 func (r *record) classifyRestoration(f *flowHistory, event, previous, lastAddition *flowEvent) {
 	if r.hasRebooted(f.owner, interval{previous.Time, event.Time}) && !r.holdsBinding(f, previous.Path.Remote.Site, event.Time) {
 		event.restoration = restoration{isDecision: true, isNoChange: true, isNewFlow: true}
+		if index := slices.IndexFunc(f.peerEvents, func(e *flowEvent) bool {
+			return e.Path.Local.Site == event.Path.Remote.Site && e.Time >= event.Time && e.Kind != eventUnbound
+		}); index >= 0 {
+			f.peerEvents[index].restoration.isNoChange = true
+		}
 		return
 	}
 	event.PreviousPath, event.PreviousSecondPath = previous.Path, previous.SecondPath

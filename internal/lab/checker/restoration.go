@@ -67,7 +67,7 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 	mayBeBound, mayBeUnbound := c.findBindingStates(flow, previous.To.Site, restoration.SiteFlowEvent)
 	switch {
 	case restoration.isReopening && mayBeUnbound: // The flow is new again. Its first path is no change, but a decision.
-		restoration.From, restoration.FromSecond = mesh.Path{}, mesh.Path{}
+		flow.forgetPaths(earliestTime)
 		if !mayBeBound || !isOnPeerPaths || !isSameSite {
 			return
 		}
@@ -85,6 +85,16 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 		restoration.From, restoration.FromSecond = restoration.To, restoration.ToSecond
 	}
 	restoration.isDecision = false
+}
+
+// forgetPaths makes the first event from startTime on at each end the first of a new flow.
+func (f *flowLog) forgetPaths(startTime time.Duration) {
+	var sites []mesh.SiteID
+	for index := range f.pathEvents {
+		if event := &f.pathEvents[index]; event.Time >= startTime && !slices.Contains(sites, event.Site) {
+			event.From, event.FromSecond, sites = mesh.Path{}, mesh.Path{}, append(sites, event.Site)
+		}
+	}
 }
 
 // isUnreportedMove reports whether peerMove followed the last change that the source reported before flow.pathEvents[index].

@@ -100,6 +100,19 @@ func TestFlowIsNewAgainOnlyIfNobodyHoldsIt(t *testing.T) {
 	})
 }
 
+func TestFlowThatIsNewAgainHasNoDwellTimeAtEitherEnd(t *testing.T) {
+	moveAfterRestoration := func(b *fixture.Builder) {
+		flow := b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath)
+		restoreFlow(flow, fixture.ISPPath, mesh.ReasonWithinSLA).Bind(20.2, fixture.ISPPath).
+			Move(25, fixture.MPLSPath, mesh.ReasonLowerCost).Bind(25.1, fixture.MPLSPath)
+	}
+	const restartPeer = "{at: 12s, for: 1s, action: kill, sites: {name: dc-west}}"
+	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
+		"nobody holds it":   {[]string{rebootSource, restartPeer}, moveAfterRestoration, ""},
+		"the peer holds it": {[]string{rebootSource}, moveAfterRestoration, "after its previous change"},
+	})
+}
+
 func TestReopenedFlowNeedsDecision(t *testing.T) {
 	reopenAt := func(instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
