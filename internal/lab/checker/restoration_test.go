@@ -101,15 +101,14 @@ func TestFlowIsNewAgainOnlyIfNobodyHoldsIt(t *testing.T) {
 }
 
 func TestFlowThatIsNewAgainHasNoDwellTimeAtEitherEnd(t *testing.T) {
-	moveAfterRestoration := func(b *fixture.Builder) {
+	moveAfterRestoration := func(b *fixture.Builder) fixture.Flow {
 		flow := b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath)
-		restoreFlow(flow, fixture.ISPPath, mesh.ReasonWithinSLA).Bind(20.2, fixture.ISPPath).
-			Move(25, fixture.MPLSPath, mesh.ReasonLowerCost).Bind(25.1, fixture.MPLSPath)
+		return restoreFlow(flow, fixture.ISPPath, mesh.ReasonWithinSLA).Bind(20.2, fixture.ISPPath).Move(25, fixture.MPLSPath, mesh.ReasonLowerCost)
 	}
 	const restartPeer = "{at: 12s, for: 1s, action: kill, sites: {name: dc-west}}"
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
-		"nobody holds it":   {[]string{rebootSource, restartPeer}, moveAfterRestoration, ""},
-		"the peer holds it": {[]string{rebootSource}, moveAfterRestoration, "after its previous change"},
+		"nobody holds it":   {[]string{rebootSource, restartPeer}, func(b *fixture.Builder) { moveAfterRestoration(b).Bind(25.1, fixture.MPLSPath) }, ""},
+		"the peer holds it": {[]string{rebootSource}, func(b *fixture.Builder) { moveAfterRestoration(b) }, "after its previous change"},
 	})
 }
 
