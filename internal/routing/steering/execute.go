@@ -42,6 +42,8 @@ func (s *Steering) moveGroup(now mesh.Time, plan *selector.Plan, group *flow.Gro
 	case plan.Reason == mesh.ReasonPending || plan.Share == 0:
 		return false
 	case plan.IsTentative || plan.IsUrgent:
+	case plan.MovesFastestFlow && s.isOtherGroupLeaving(group): // The path may no longer be full afterwards.
+		return false
 	case plan.MovesFastestFlow && group.CountMembers() > 1: // A later review moves its new group.
 		s.table.PathGroups().SplitMember(now, findFastestMember(group))
 		return false

@@ -25,7 +25,7 @@ type pathInUse struct {
 	strictest      policy.SLA
 	hasCritical    bool
 	isPermitted    bool // by every policy
-	needsEveryTick bool // a group has a pending move, or has or may get a second path
+	needsEveryTick bool // a group has a pending move, has lost its site, or has or may get a second path
 
 	// The strictest SLA of the flows that have used the path, for which it is watched until watchEndTime.
 	watchedSLA   policy.SLA
@@ -143,7 +143,8 @@ func (s *Steering) refreshEmptyPath(now mesh.Time, u *pathInUse) bool {
 func (s *Steering) summarizeGroups(u *pathInUse) {
 	u.isStale, u.hasCritical, u.isPermitted = false, false, true
 	u.needsEveryTick = slices.ContainsFunc(u.groups, func(group *flow.Group) bool {
-		return s.findPendingMove(group) != nil || group.Second.Exists() || group.MayHaveSecondPath() && group.Policy.Redundancy != policy.RedundancyNone
+		return s.findPendingMove(group) != nil || s.hasLostSite(group) ||
+			group.Second.Exists() || group.MayHaveSecondPath() && group.Policy.Redundancy != policy.RedundancyNone
 	})
 	if len(u.groups) == 0 {
 		u.timers.BreachTime = 0

@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -42,6 +43,13 @@ func (s *Steering) GetPendingMove(group *flow.Group) (decision mesh.Decision, is
 		return move.Decision.Decision, move.isTentative
 	}
 	return mesh.Decision{}, false
+}
+
+// isOtherGroupLeaving reports whether another group on the path of group only waits for the answer of its target.
+func (s *Steering) isOtherGroupLeaving(group *flow.Group) bool {
+	return slices.ContainsFunc(s.pendingMoves, func(move *pendingMove) bool {
+		return move.group != nil && move.group != group && move.group.Path == group.Path && !move.isTentative
+	})
 }
 
 // requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
@@ -84,7 +92,11 @@ func (s *Steering) cancelMove(group *flow.Group) {
 	}
 }
 
+// probeAddedPaths keeps the answers for a tentative move fresh, once a path of its group is more than suspect.
 func (s *Steering) probeAddedPaths(now mesh.Time, move *pendingMove) {
+	if !s.isOverdue(now, move.group.Path) && (!move.group.Second.Exists() || !s.isOverdue(now, move.group.Second.Path)) {
+		return
+	}
 	for _, path := range [...]mesh.Path{move.Path, move.Second.Path} {
 		if path.Site == 0 || path == move.group.Path || path == move.group.Second.Path {
 			continue
@@ -93,6 +105,11 @@ func (s *Steering) probeAddedPaths(now mesh.Time, move *pendingMove) {
 			s.prober.Test(now, monitor)
 		}
 	}
+}
+
+func (s *Steering) isOverdue(now mesh.Time, path mesh.Path) bool {
+	monitor := s.getMonitor(path)
+	return monitor == nil || monitor.State() >= probe.StateDown || monitor.IsOverdue(now)
 }
 
 // retryMoves makes the pending moves that the guard permits by now, and ends those that have expired.

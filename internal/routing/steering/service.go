@@ -57,6 +57,12 @@ func (s *Steering) hasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy)
 	})
 }
 
+// hasLostSite reports whether an edit has removed the site of group from its service.
+func (s *Steering) hasLostSite(group *flow.Group) bool {
+	service := s.getService(group.Destination.Service)
+	return service != nil && !slices.Contains(service.Sites, group.Path.Site)
+}
+
 // needsFastFailover reports whether either end of group must notice the loss of the other within a short failover delay.
 func (s *Steering) needsFastFailover(group *flow.Group) bool {
 	for service := range s.config.Services() {
