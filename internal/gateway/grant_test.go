@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,13 +19,16 @@ const grantingHub mesh.SiteID = 2
 // measureEvacuation fails the hub's uplink under 4 Mbit/s of the lowest priority, and returns when the first and the last flow left it.
 func measureEvacuation(t *testing.T, modifiers ...func(*gateway.Options)) (firstDuration, lastDuration time.Duration) {
 	const flowCount = 40
-	genesis := configtest.New(t, 7, policy.Spec{Name: "backup", Priority: new(policy.LowestPriority)})
-	f := startFixture(t, genesis, modifiers...)
+	var policies []policy.Spec // One for each flow, so that each has a group of its own.
+	for index := range flowCount {
+		policies = append(policies, policy.Spec{Name: fmt.Sprint("backup-", index), Priority: new(policy.LowestPriority)})
+	}
+	f := startFixture(t, configtest.New(t, 7, policies...), modifiers...)
 	f.source.Impairments[isp] = addDelay(10 * time.Millisecond)
 	destination := mesh.Destination{Site: grantingHub}
 	f.RunFor(5 * time.Second)
-	for range flowCount {
-		if err := f.source.Flows().SetRate(f.Now, f.openFlow(destination, "backup"), 100*units.Kbit); err != nil {
+	for _, spec := range policies {
+		if err := f.source.Flows().SetRate(f.Now, f.openFlow(destination, spec.Name), 100*units.Kbit); err != nil {
 			t.Fatal(err)
 		}
 	}

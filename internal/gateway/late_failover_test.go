@@ -47,20 +47,24 @@ func TestRelayReportsMeteredLegIfPolicyForbidsTheOthers(t *testing.T) {
 	}
 }
 
-func TestPausedSiteDoesNotReplayExpiredOffer(t *testing.T) {
+func TestSiteThatIsPausedDuringAMoveFollowsOnlyItsOwner(t *testing.T) {
 	f := newFixture(t)
 	owned := f.source.Flows().Find(f.openSettledFlow(toTarget, "voice"))
 	f.source.Impairments[mpls] = addDelay(40 * time.Millisecond) // Two steps break the SLA without a timeout.
 	f.RunFor(time.Second)
 	f.source.Impairments[mpls] = addDelay(90 * time.Millisecond)
-	f.waitUntil(5*time.Second, "an offer", func() bool { return f.getChosenPath(owned).Local == isp })
+	f.waitUntil(5*time.Second, "a decision", func() bool { return f.getChosenPath(owned).Local == isp })
 	f.target.IsPaused = true
-	f.waitUntil(5*time.Second, "its expiry", func() bool { return f.getChosenPath(owned).Local == mpls })
+	f.RunFor(mesh.MaxRoundTripAge)
 	f.source.Impairments[mpls] = nil
 	f.RunFor(2 * time.Second)
-	f.target.OnFlowEvent = func(event flow.Event) { t.Errorf("the target took path %+v, expected no event", event.Decision.Path) }
+	var paths []mesh.Path
+	f.target.OnFlowEvent = func(event flow.Event) { paths = append(paths, event.Decision.Path.Reverse(f.target.Site.ID)) }
 	f.target.IsPaused = false
 	f.RunFor(time.Second)
+	if len(paths) != len(f.moves) || len(paths) > 1 || len(paths) == 1 && paths[0] != owned.Group().Path {
+		t.Errorf("the target took the paths %+v, expected only that of the owner's move, if any: %+v", paths, f.moves)
+	}
 }
 
 func TestFlowWithinDwellTimeLeavesSlowPathThatFails(t *testing.T) {
@@ -108,12 +112,16 @@ func TestFailoverBetweenSlowPathsIsInTime(t *testing.T) {
 	f.expectFailover(id)
 }
 
-func TestUnacknowledgedSiteChangeIsRevertedWhenTheSiteReturns(t *testing.T) {
+func TestFlowReturnsToItsSiteIfTheOtherFallsSilentDuringTheChange(t *testing.T) {
 	f, id := newServiceFixture(t)
 	owned := f.source.Flows().Find(id)
 	failUplinks(f.Nodes[0], mpls, isp, lte)
 	f.waitUntil(5*time.Second, "a move to site 2", func() bool { return f.getChosenPath(owned).Site == 2 })
 	f.Nodes[1].IsPaused = true
 	failUplinks(f.Nodes[0], mpls)
-	f.waitUntil(1500*time.Millisecond, "the reversal", func() bool { return f.getChosenPath(owned).Site == 1 })
+	timeout := 1500 * time.Millisecond
+	if owned.Group().Path.Site == 2 { // The change has taken effect, so site 2 has the service's affinity.
+		timeout += f.source.Config().Service(toService.Service).FailoverDelay
+	}
+	f.waitUntil(timeout, "the return", func() bool { return f.getChosenPath(owned).Site == 1 })
 }

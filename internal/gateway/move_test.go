@@ -60,17 +60,24 @@ func TestVerdictFromBeforePauseDoesNotOverrideDwellTime(t *testing.T) {
 	f.expectMoveCount(moveCount)
 }
 
-func TestTargetThatDiesDuringFailoverNeedsNoVerdict(t *testing.T) {
+func TestTargetThatDiesDuringFailoverNeedsNoSecondVerdict(t *testing.T) {
 	const delay = 150 * time.Millisecond
 	f := newFixture(t)
 	f.source.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay(delay), addDelay(delay), addDelay(delay)}
 	id := f.openSettledFlow(toTarget, "direct")
-	dropOutbound := func(isOutbound bool) (time.Duration, bool) { return delay, isOutbound }
-	f.source.Impairments[mpls] = dropOutbound
+	f.startDwellTime(id) // The failover then waits for its verdict, after it has chosen its target.
+	f.RunFor(3 * time.Second)
+	owned, moveCount := f.source.Flows().Find(id), len(f.moves)
+	f.source.Impairments[owned.Group().Path.Local] = func(isOutbound bool) (time.Duration, bool) { return delay, isOutbound }
 	deadline := f.Now.Add(3 * time.Second)
-	f.waitUntil(3*time.Second, "a decision", func() bool { return f.getChosenPath(f.source.Flows().Find(id)).Local == isp })
-	f.source.Impairments[isp] = func(bool) (time.Duration, bool) { return 0, true }
+	var chosen mesh.Decision
+	f.waitUntil(3*time.Second, "a decision", func() bool {
+		chosen, _ = f.source.Steering().GetPendingMove(owned.Group())
+		return chosen.Path.Site != 0 && chosen.Path.Local != lte
+	})
+	f.source.Impairments[chosen.Path.Local] = func(bool) (time.Duration, bool) { return 0, true }
 	f.waitUntil(deadline.Sub(f.Now), "the move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+	f.expectMoveCount(moveCount + 1)
 }
 
 // lossyStream is a data plane whose paths each receive 1,000 packets a second, less a fifth of those in the second before lossEndTime.

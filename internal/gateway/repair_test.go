@@ -27,13 +27,18 @@ func TestFlowsLeaveCellularAboutAMinuteAfterARepair(t *testing.T) {
 		for nodeIndex := 5; nodeIndex <= 6; nodeIndex++ {
 			t.Run(fmt.Sprintf("limit of %v, outage at site %d", latencyLimit, nodeIndex+1), func(t *testing.T) {
 				t.Parallel()
-				f := newFixtureWithInventory(t, configtest.NewInventory(7), policy.Spec{
-					Name: "terminal", Cost: "latency_ms + 20 * metered_count", SLA: &policy.SLASpec{Latency: new(units.Duration(latencyLimit))},
-				})
+				var policies []policy.Spec // One for each flow, because the flows of a group leave together.
+				for index := range flowCount {
+					policies = append(policies, policy.Spec{
+						Name: fmt.Sprint("terminal-", index), Cost: "latency_ms + 20 * metered_count",
+						SLA: &policy.SLASpec{Latency: new(units.Duration(latencyLimit))},
+					})
+				}
+				f := newFixtureWithInventory(t, configtest.NewInventory(7), policies...)
 				delay := addDelay(70 * time.Millisecond)
 				f.source.Impairments = [...]gatewaytest.Impairment{delay, delay, delay, nil}
-				for range flowCount {
-					f.openFlow(toTarget, "terminal")
+				for _, spec := range policies {
+					f.openFlow(toTarget, spec.Name)
 				}
 				failUplinks(f.Nodes[nodeIndex], mpls, isp)
 				f.RunFor(40 * time.Second)

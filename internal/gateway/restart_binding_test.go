@@ -96,36 +96,33 @@ func TestPeerIsBoundInTimeAfterShortRestartAndLostPackets(t *testing.T) {
 	}
 }
 
-// checkBindingWithoutSummary restarts the site of a slow flow without its summary, during an outage of that site or of the owner.
-func checkBindingWithoutSummary(t *testing.T, kind pathKind, isOwnerCutOff bool, outageDuration time.Duration) error {
+// checkBindingAfterReboot reboots the site of a slow flow during an outage of that site or of the owner.
+func checkBindingAfterReboot(t *testing.T, kind pathKind, isOwnerCutOff bool, outageDuration time.Duration) error {
 	f, roundTrip := newSlowFlowFixture(t, kind, 1100*time.Millisecond)
-	storage, cutOff := f.target.GetStorage(), f.target
-	if err := errors.Join(storage.WriteMarker("flows", nil), storage.WriteBoundFile("flows.summary", nil)); err != nil {
-		t.Fatal(err)
-	}
+	cutOff := f.target
 	if isOwnerCutOff {
 		cutOff = f.source
 	}
 	failUplinks(cutOff, 0)
-	f.target.Restart(t)
+	f.target.Reboot(t)
 	f.RunFor(outageDuration)
 	failUplinks(cutOff)
 	return f.checkBindings(1, roundTrip)
 }
 
-func TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip(t *testing.T) {
+func TestPeerThatRebootedInAnOutageIsBoundWithinSecondAndRoundTrip(t *testing.T) {
 	t.Parallel()
 	for _, outageDuration := range []time.Duration{2100 * time.Millisecond, 12700 * time.Millisecond} {
-		if err := checkBindingWithoutSummary(t, pathPublic, false, outageDuration); err != nil {
+		if err := checkBindingAfterReboot(t, pathPublic, false, outageDuration); err != nil {
 			t.Errorf("after an outage of %v: %v", outageDuration, err)
 		}
 	}
 }
 
-func TestPeerThatLostItsSummaryIsBoundWithinSecondAndRoundTrip(t *testing.T) {
+func TestPeerThatRebootedIsBoundWithinSecondAndRoundTrip(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 300, checkBindingWithoutSummary(t, pathPublic, true, 12*time.Second))
-	knownbug.ExpectFailure(t, 300, checkBindingWithoutSummary(t, pathNAT, false, 45*time.Second))
+	knownbug.ExpectFailure(t, 300, checkBindingAfterReboot(t, pathPublic, true, 12*time.Second))
+	knownbug.ExpectFailure(t, 300, checkBindingAfterReboot(t, pathNAT, false, 45*time.Second))
 }
 
 func TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay(t *testing.T) {
@@ -189,26 +186,24 @@ func checkManyBindings(t *testing.T, capacity units.Rate) error {
 	return f.checkBindings(flowCount, roundTrip)
 }
 
-// One site of the service is down, the owner loses its journal, and the flow's site dies after it has returned the flow.
+// One site of the service is down, the owner reboots, and the flow's site dies after it has returned the flow.
 func TestRestorationFailsOverAfterOneFailoverDelay(t *testing.T) {
 	for _, failoverDelay := range []time.Duration{10 * time.Second, 40 * time.Second} {
 		for _, lifetime := range []time.Duration{1500 * time.Millisecond, failoverDelay - 3*time.Second} {
 			t.Run(fmt.Sprint(failoverDelay, "/", lifetime), func(t *testing.T) {
 				t.Parallel()
-				f := newFixture(t)
-				id := f.openLeasedTuple(f.source, newSourceTuple("172.16.0.2:80"), "default", flow.Lease{})
+				f, tuple := newFixture(t), newSourceTuple("172.16.0.2:80")
+				id := f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
 				f.RunFor(time.Second)
 				f.applyEdit(fmt.Sprint("update service service-1 sites=[site-1,site-2,site-7] failover_delay=", failoverDelay))
-				site, storage := f.decisions[id].Path.Site, f.source.GetStorage()
+				site := f.decisions[id].Path.Site
 				failUplinks(f.target, mpls, isp, lte)
-				if err := errors.Join(storage.WriteMarker("moves", nil), storage.WriteBoundFile("moves.journal", nil)); err != nil {
-					t.Fatal(err)
-				}
-				f.source.Restart(t)
+				f.source.Reboot(t)
+				id = f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
 				f.RunFor(lifetime)
 				failUplinks(f.Nodes[site-1], mpls, isp, lte)
 				f.RunFor(failoverDelay)
-				if restored := f.source.Flows().Find(id); restored != nil && restored.Info().Decision.Path.Site != site {
+				if f.decisions[id].Path.Site == 3-site {
 					t.Fatalf("the flow left site %d before the failover delay of %v", site, failoverDelay)
 				}
 				f.RunFor(5 * time.Second)

@@ -9,7 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-func TestOpenAtARestartedIsolatedOwnerEndsInTime(t *testing.T) {
+func TestOpenAtARebootedIsolatedOwnerEndsInTime(t *testing.T) {
 	const maxOpenDuration = 4350 * time.Millisecond
 	for address, destination := range map[string]mesh.Destination{"172.16.0.2:80": toService, fmt.Sprintf("10.0.%d.2:80", toTarget.Site): toTarget} {
 		// A site that has answered before the isolation has a wait of its own.
@@ -23,7 +23,7 @@ func TestOpenAtARestartedIsolatedOwnerEndsInTime(t *testing.T) {
 					f.RunFor(time.Second)
 					failUplinks(f.source, mpls, isp, lte)
 				}
-				f.source.Restart(t)
+				f.source.Reboot(t)
 				f.RunFor(connectedDuration)
 				failUplinks(f.source, mpls, isp, lte)
 				f.RunFor(isolatedDuration)

@@ -44,7 +44,7 @@ const (
 	EventMoved
 	// EventClosed reports the end of an owned flow, placed or pending. None follows a refusal.
 	EventClosed
-	// EventRestored reports an owned flow of the previous process.
+	// EventRestored reports an owned flow of the previous process, once the remote site has confirmed its paths or it has moved.
 	// The flow expires after OrphanTimeout unless it is renewed.
 	EventRestored
 	// EventBound reports a new inbound flow.

@@ -26,8 +26,7 @@ type arrival struct {
 type arrivalKind uint8
 
 const (
-	arrivalRestored arrivalKind = iota // an owned flow of the previous process
-	arrivalDenied                      // an inbound member that the active version denies
+	arrivalDenied   arrivalKind = iota // an inbound member that the active version denies
 	arrivalConflict                    // an inbound flow with the tuple of an owned one
 	arrivalAnswer                      // the group of a pending flow, from a query
 	arrivalSplit                       // an owned flow in a group of its own
@@ -40,8 +39,6 @@ func (t *Table) addArrival(now mesh.Time, added arrival) {
 func (t *Table) handleArrivals(now mesh.Time) {
 	for count := 0; count < workLimit && len(t.arrivals) > 0; count++ {
 		switch next := popFront(&t.arrivals); next.kind {
-		case arrivalRestored:
-			t.reportRestoration(next.flow)
 		case arrivalDenied:
 			t.groups.RemoveMember(now, next.member, pathgroup.CauseDenied)
 		case arrivalConflict:
@@ -89,6 +86,8 @@ func (t *Table) handleGroupEvent(event pathgroup.Event) {
 		if flow := getFlow(event.Member); flow != nil {
 			t.handleSplit(now, flow, group)
 		}
+	case pathgroup.EventConfirmed:
+		t.reportRestoration(now, getFlow(event.Member), 0)
 	case pathgroup.EventAnswered:
 		t.handleAnswer(now, event.Answer, group)
 	}
@@ -119,8 +118,7 @@ func (t *Table) handleJoin(now mesh.Time, group *Group, member *pathgroup.Member
 	case !isNew:
 	case group.IsOwned:
 		flow.supportsSecondPath, flow.mayHaveSecondPath, flow.isUnreported = group.MayHaveSecondPath(), group.MayHaveSecondPath(), true
-		flow.limitLifetime(now.Add(OrphanTimeout))
-		t.addArrival(now, arrival{kind: arrivalRestored, flow: flow})
+		flow.limitLifetime(now.Add(unconfirmedTimeout))
 	case t.findActiveDenial(flow) != nil:
 		t.addArrival(now, arrival{kind: arrivalDenied, member: member})
 		return
@@ -212,17 +210,29 @@ func (t *Table) continueChange(group *Group) {
 	}
 }
 
-func (t *Table) reportRestoration(flow *Flow) {
-	if flow.isUnreported {
-		flow.isUnreported = false
-		t.emitEvent(flow.decisionTime, flow, Event{Kind: EventRestored}, 0)
+// reportRestoration reports a flow of the previous process, once the remote site has its paths or a decision has replaced them.
+// The crash may have kept its last decision from that site, and the evidence of that decision has expired since.
+func (t *Table) reportRestoration(now mesh.Time, flow *Flow, measurementAge time.Duration) {
+	if !flow.isUnreported {
+		return
 	}
+	flow.isUnreported, flow.route, flow.version, flow.decisionTime = false, flow.group.Route, max(flow.version, flow.group.Version), now
+	if flow.client == 0 && flow.leaseSecond == 0 {
+		flow.limitLifetime(now.Add(OrphanTimeout))
+	}
+	t.emitEvent(now, flow, Event{Kind: EventRestored}, measurementAge)
 }
 
 // reportChange emits the event, if any, that takes flow from its last reported route to that of its group.
 func (t *Table) reportChange(flow *Flow) {
-	t.reportRestoration(flow)
 	group := flow.group
+	if flow.isUnreported {
+		if flow.route.Paths.IsChangedBy(group.Paths) {
+			t.reportRestoration(group.changeTime, flow, group.changeAge)
+		}
+		flow.route = group.Route
+		return
+	}
 	previous, next, previousVersion := flow.route, group.Route, flow.version
 	flow.route, flow.version = next, max(flow.version, next.Version)
 	if !next.IsOwned && previous.Epoch == 0 && next.Epoch != 0 { // See mustYield.

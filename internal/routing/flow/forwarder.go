@@ -93,7 +93,7 @@ func (t *Table) retryClasses(now mesh.Time) {
 
 // placeClass reports whether it has ended request.
 func (t *Table) placeClass(now mesh.Time, request pendingClass) bool {
-	decision := t.selectPlacement(now, request.class, request.requestTime)
+	decision := t.selectPlacement(now, request.class, request.requestTime, 0)
 	if decision.Reason == mesh.ReasonPending {
 		return false
 	}

@@ -20,6 +20,7 @@ type Group struct {
 	changeTime    mesh.Time     // of its last decision
 	changeAge     time.Duration // the age of the measurements behind that decision
 	testTime      mesh.Time     // since when reopened flows have waited for a round trip on its paths
+	liveTime      mesh.Time     // when its site last had a live path while they waited
 	reportIndex   int           // the members below it may lack the event of that decision; 0 unless it is in Table.changes
 	eligibleCount int           // of the owned members that may have a second path
 	isSelected    bool          // the selector has it

@@ -9,6 +9,8 @@ import (
 const (
 	// OrphanTimeout is how long a flow outlives its client, and how long a restored flow waits for one.
 	OrphanTimeout = 30 * time.Second
+	// unconfirmedTimeout replaces it while the remote site has not answered since the restart.
+	unconfirmedTimeout = 5 * time.Minute
 
 	// The sweep visits workLimit flows per step.
 	sweepStepInterval = 50 * time.Millisecond

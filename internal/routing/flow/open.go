@@ -127,7 +127,7 @@ func (t *Table) decideFlow(now mesh.Time, flow *Flow, kind EventKind) (info Info
 	}
 	class := open.key.class
 	class.MayHaveSecondPath = flow.mayHaveSecondPath
-	decision := t.selectPlacement(now, class, flow.decisionTime)
+	decision := t.selectPlacement(now, class, flow.decisionTime, t.updateLiveTime(now, open.holder))
 	if open.isQuerying && t.awaitsAnswer(now, flow, decision) {
 		return Info{}, false
 	}

@@ -18,7 +18,8 @@ const (
 )
 
 // selectPlacement asks the selector for the paths of the flows of class that have waited since requestTime.
-func (t *Table) selectPlacement(now mesh.Time, class pathgroup.Class, requestTime mesh.Time) mesh.Decision {
+// liveTime is when their former site last had a live path, or 0.
+func (t *Table) selectPlacement(now mesh.Time, class pathgroup.Class, requestTime, liveTime mesh.Time) mesh.Decision {
 	switch {
 	case t.hasDestination(class.Destination):
 	case t.isCatchingUp: // The current version may have that destination under another ID.
@@ -27,7 +28,7 @@ func (t *Table) selectPlacement(now mesh.Time, class pathgroup.Class, requestTim
 		return mesh.Decision{Reason: mesh.ReasonUnreachable}
 	}
 	flowPolicy := t.resolvePolicy(class.Policy)
-	decision := t.placeAtFormerSite(now, class, flowPolicy, requestTime)
+	decision := t.placeAtFormerSite(now, class, flowPolicy, requestTime, liveTime)
 	if class.MayHaveSecondPath && decision.Path.Site != 0 {
 		return t.options.Selector.AddSecondPath(now, decision, flowPolicy)
 	}
@@ -35,14 +36,14 @@ func (t *Table) selectPlacement(now mesh.Time, class pathgroup.Class, requestTim
 }
 
 // placeAtFormerSite selects any site of the destination if class has no former site that still serves it,
-// or if that one has no path for the failover delay after requestTime.
-func (t *Table) placeAtFormerSite(now mesh.Time, class pathgroup.Class, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
+// or if that one has no path for the failover delay after requestTime and liveTime.
+func (t *Table) placeAtFormerSite(now mesh.Time, class pathgroup.Class, flowPolicy *policy.Policy, requestTime, liveTime mesh.Time) mesh.Decision {
 	if service := t.config.Service(class.Destination.Service); service != nil && slices.Contains(service.Sites, class.FormerSite) {
 		decision := t.options.Selector.PlaceFlow(now, mesh.Destination{Site: class.FormerSite}, flowPolicy, requestTime)
 		if decision.Path.Site != 0 {
 			return decision
 		}
-		if requestTime = requestTime.Add(service.FailoverDelay); now < requestTime {
+		if requestTime = max(requestTime, liveTime).Add(service.FailoverDelay); now < requestTime {
 			return mesh.Decision{Reason: mesh.ReasonPending}
 		}
 	}

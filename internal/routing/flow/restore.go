@@ -34,7 +34,11 @@ func (t *Table) startQuery(now mesh.Time, flow *Flow) {
 	})
 	if len(sites) > 0 {
 		flow.pending.isQuerying, flow.pending.key.hasQuery, flow.pending.mayBeHeld = true, true, false
-		t.groups.QueryTuple(now, mesh.ConnectionKey(flow.tuple), sites, maxQueryTime)
+		timeout := maxQueryTime
+		if service := t.config.Service(flow.pending.key.class.Destination.Service); service != nil {
+			timeout += service.FailoverDelay
+		}
+		t.groups.QueryTuple(now, mesh.ConnectionKey(flow.tuple), sites, timeout)
 	}
 }
 
@@ -75,7 +79,7 @@ func (t *Table) awaitsSilentSite(now mesh.Time, site mesh.SiteID, flow *Flow, de
 		return false
 	}
 	t.searchSite(now, site, silenceTime)
-	return true
+	return flow.pending.holder == nil || now.Sub(silenceTime) < mesh.MaxFailoverTime // The holder is nearly always the flow's site.
 }
 
 // handleAnswer takes the end of a query. group is nil unless a site has named one.
@@ -100,9 +104,19 @@ func (t *Table) setHolder(now mesh.Time, flow *Flow, group *Group) bool {
 	}
 	if flow.pending.holder != group {
 		flow.pending.holder, flow.pending.key.class.FormerSite = group, group.Site()
-		group.testTime = cmp.Or(group.testTime, now)
+		group.testTime, group.liveTime = cmp.Or(group.testTime, now), now
 	}
 	return true
+}
+
+// updateLiveTime returns when the site of holder last had a live path, or 0 if holder is nil.
+func (t *Table) updateLiveTime(now mesh.Time, holder *Group) mesh.Time {
+	if holder == nil {
+		return 0
+	} else if t.isSiteLive(now, holder.Site()) {
+		holder.liveTime = now
+	}
+	return holder.liveTime
 }
 
 // confirmHolder reports whether a decision at now may put a flow in group. If not, mustWait means that it may soon.

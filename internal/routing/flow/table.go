@@ -104,12 +104,11 @@ func NewTable(now mesh.Time, options Options) *Table {
 	return t
 }
 
-// Start takes over the flows of the previous process. The next calls of Advance report them.
+// Start takes over the flows of the previous process. Each gets its EventRestored when its remote site has answered.
 func (t *Table) Start(now mesh.Time, isCatchingUp bool) {
 	t.isCatchingUp = isCatchingUp
 	t.groups.Start(now, isCatchingUp)
 	t.SetConfig(now)
-	t.deadline = now
 }
 
 // PathGroups returns the table of groups.
@@ -231,7 +230,8 @@ func (t *Table) Scan(cursor int, visit func(*Flow) bool) int {
 	if cursor >= firstForwarderCursor {
 		return t.scanForwardedFlows(cursor, visit)
 	}
-	if cursor = t.slots.scanFlows(cursor, visit); cursor == 0 && t.forwarder != nil {
+	cursor = t.slots.scanFlows(cursor, func(flow *Flow) bool { return flow.isUnreported || visit(flow) })
+	if cursor == 0 && t.forwarder != nil {
 		return firstForwarderCursor
 	}
 	return cursor

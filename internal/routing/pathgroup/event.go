@@ -23,6 +23,8 @@ const (
 	EventSplit
 	// EventAnswered reports the end of a query. Group is the tuple's group or mirror, or nil.
 	EventAnswered
+	// EventConfirmed reports that the remote site has an owned member of an earlier process, on the present paths of its group.
+	EventConfirmed
 )
 
 // Cause states why a group or a member ended.
@@ -45,7 +47,7 @@ type Event struct {
 	Time     mesh.Time
 	Group    *Group
 	Previous *Route  // EventChanged and EventSplit only
-	Member   *Member // EventJoined, EventLeft and EventSplit only
+	Member   *Member // EventJoined, EventLeft, EventSplit and EventConfirmed only
 	Cause    Cause   // EventClosed and EventLeft only
 	Answer   *Answer // EventAnswered only
 }

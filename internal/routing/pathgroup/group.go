@@ -35,19 +35,20 @@ type Group struct {
 	recordSequence uint64 // of the last update that had its record
 
 	// An owned group's state.
-	class          Class
-	rateCap        units.Rate
-	dwellEnd       mesh.Time // mesh.Never until the remote site acknowledges the last move
-	standbyEnd     mesh.Time // when a standby that has carried packets may be replaced
-	forbiddenTime  mesh.Time // since when the policy forbids the primary path, or 0
-	refreshTime    mesh.Time // when the record is sent again without a change
-	epochRevision  uint32    // the first revision with Epoch
-	isJoinable     bool      // the directory may give it to new flows
-	isAdopted      bool      // a remote site returned it, and it has not moved since
-	mayBeMove      bool      // see Placement
-	isSplit        bool      // it has one flow, though the count of a second can be 2
-	parent         *Group    // see split.go
-	pendingMembers []*Member // likewise
+	class                 Class
+	rateCap               units.Rate
+	dwellEnd              mesh.Time // mesh.Never until the remote site acknowledges the last move
+	standbyEnd            mesh.Time // when a standby that has carried packets may be replaced
+	forbiddenTime         mesh.Time // since when the policy forbids the primary path, or 0
+	refreshTime           mesh.Time // when the record is sent again without a change
+	epochRevision         uint32    // the first revision with Epoch
+	hasUnconfirmedMembers bool
+	isJoinable            bool      // the directory may give it to new flows
+	isAdopted             bool      // a remote site returned it, and it has not moved since
+	mayBeMove             bool      // see Placement
+	isSplit               bool      // it has one flow, though the count of a second can be 2
+	parent                *Group    // see split.go
+	pendingMembers        []*Member // likewise
 }
 
 // Class returns the class of an owned group's flows.
@@ -273,6 +274,12 @@ func (t *Table) confirmGroup(now mesh.Time, group *Group) {
 	next.isEpochUnconfirmed = false
 	t.setRoute(group, &next)
 	t.storeGroup(group)
+	if group.hasUnconfirmedMembers {
+		group.hasUnconfirmedMembers = false
+		for _, member := range group.members {
+			t.confirmMember(now, member)
+		}
+	}
 }
 
 // closeGroup ends a group or mirror with its members.

@@ -26,6 +26,7 @@ type Member struct {
 	delivery
 	version        uint64 // that placed it
 	group          *Group // nil once it has ended
+	isUnconfirmed  bool   // it has been restored, and has had no EventConfirmed
 	index          int    // in group.members
 	handle         Handle // of an owned member's slot
 	pendingGroup   *Group // see split.go

@@ -19,8 +19,10 @@ const (
 
 	// sendWindow limits the updates in flight to one site. After lossAttempt consecutive timeouts the limit is lossWindow.
 	lossAttempt = 2
-	sendWindow  = 64
+	sendWindow  = 256
 	lossWindow  = 2
+	// While items wait for the window, each acknowledgement adds windowIncrement updates to it, until an update is lost or late.
+	windowIncrement = 7
 	// maxRoutineInFlight keeps a burst from overflowing the receiver's socket buffer before its next tick: further updates are urgent.
 	maxRoutineInFlight = 16
 	// maxAckDelay is how long an update that has timed out can still be acknowledged. Timeouts may be shorter than the round trip.
@@ -104,6 +106,8 @@ type peer struct {
 	inFlightCount   int          // of the updates that have not timed out
 	attempt         int          // consecutive timeouts
 	silenceTime     mesh.Time    // of the first update after the last acknowledgement, or 0
+	extraWindow     int          // added to sendWindow
+	hasTimedOut     bool         // since the queues were last empty
 }
 
 type sentUpdate struct {
@@ -229,7 +233,17 @@ func (o *outbox) transmit(now mesh.Time) {
 }
 
 func (p *peer) isWindowOpen() bool {
-	return p.inFlightCount < lossWindow || p.attempt < lossAttempt && p.inFlightCount < sendWindow
+	return p.inFlightCount < lossWindow || p.attempt < lossAttempt && p.inFlightCount < sendWindow+p.extraWindow
+}
+
+// growWindow handles the acknowledgement of an update that has not timed out. isOldest is false if an earlier one may be lost.
+func (p *peer) growWindow(isOldest bool) {
+	switch hasQueuedItems := p.flushTime != mesh.Never; {
+	case !hasQueuedItems && p.inFlightCount == 0:
+		p.extraWindow, p.hasTimedOut = 0, false
+	case hasQueuedItems && isOldest && !p.hasTimedOut:
+		p.extraWindow += windowIncrement
+	}
 }
 
 func (p *peer) getServiceTime() mesh.Time {
@@ -255,7 +269,7 @@ func (o *outbox) handleTimeouts(now mesh.Time, p *peer) {
 		}
 	}
 	if p.inFlightCount < previousCount {
-		p.attempt++
+		p.attempt, p.extraWindow, p.hasTimedOut = p.attempt+1, 0, true
 		p.updates = slices.DeleteFunc(p.updates, func(update sentUpdate) bool {
 			return update.deadline == mesh.Never && now.Sub(update.sendTime) >= maxAckDelay
 		})
@@ -354,6 +368,7 @@ func (o *outbox) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage
 	update := p.updates[index]
 	if p.updates = slices.Delete(p.updates, index, index+1); update.deadline != mesh.Never {
 		p.inFlightCount--
+		p.growWindow(index == 0)
 	}
 	if p.silenceTime != 0 {
 		silence = now.Sub(p.silenceTime)

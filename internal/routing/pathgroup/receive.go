@@ -94,6 +94,7 @@ func (t *Table) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage,
 				t.completeSplits(now, acknowledged.parent)
 			}
 		case *Member:
+			t.confirmMember(now, acknowledged)
 			if acknowledged.pendingGroup != nil {
 				t.completeSplits(now, acknowledged.group)
 			}

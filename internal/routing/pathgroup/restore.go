@@ -60,6 +60,7 @@ func (t *Table) restoreMember(now mesh.Time, content *slotContent) {
 		}
 	}
 	if !member.IsForwarded {
+		member.isUnconfirmed = true
 		t.linkMember(member, member.group)
 		t.members.addMember(member)
 	}
@@ -77,4 +78,16 @@ func (t *Table) Start(now mesh.Time, isCatchingUp bool) {
 		}
 	}
 	t.SetConfig(now, t.options.Config)
+}
+
+// confirmMember emits the EventConfirmed of a restored member, once the remote site has acknowledged both it and the epoch of its group.
+func (t *Table) confirmMember(now mesh.Time, member *Member) {
+	switch group := member.group; {
+	case !member.isUnconfirmed || group == nil || member.ackedRevision == 0:
+	case group.isEpochUnconfirmed:
+		group.hasUnconfirmedMembers = true
+	default:
+		member.isUnconfirmed = false
+		t.emitEvent(now, Event{Kind: EventConfirmed, Group: group, Member: member})
+	}
 }

@@ -70,7 +70,11 @@ func (m *Monitor) getOnsetTime() mesh.Time {
 	if m.hasUnconfirmedRecovery() {
 		onsetTime = m.outageOnsetTime
 	}
-	return max(onsetTime, m.demand.firstUseTime, m.shard.resumeTime)
+	useTime := m.demand.firstUseTime
+	if m.lastRoundTripTime == 0 && useTime.Sub(m.shard.resumeTime) < failureSilence {
+		useTime = 0 // Flows that return after a reboot have been on the path since the start.
+	}
+	return max(onsetTime, useTime, m.shard.resumeTime)
 }
 
 // getDeliveryTime returns the send time of the last probe or data packet that is known to have crossed the suspected direction.
