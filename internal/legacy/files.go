@@ -30,7 +30,10 @@ const (
 )
 
 // flowFileNames hold only what the remote sites had not acknowledged: placements, moves and closes. An upgrade loses those like a reboot.
-var flowFileNames = []string{"flows.log", "flows-runtime.log", "flows.summary", "flows.marker", "moves.journal", "moves.marker"}
+var flowFileNames = []string{
+	"flows.log", "flows.log.sequence.marker", "flows-runtime.log", "flows-runtime.log.sequence.marker",
+	"flows.summary", "flows.marker", "moves.journal", "moves.marker",
+}
 
 type connectionRecord struct {
 	Tuple     wire.FlowTuple // that the local host sends

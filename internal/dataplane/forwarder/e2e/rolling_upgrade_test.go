@@ -31,10 +31,9 @@ func startMixedMesh(t *testing.T, previous string, selectUpgraded func(m *testMe
 	return m
 }
 
-// replaceDaemon stops the gateway of site and starts program, or this release if that is empty.
-func (m *testMesh) replaceDaemon(site *testSite, program string, isReboot bool) {
-	_ = site.daemon.stopWithSignal(syscall.SIGTERM)
-	if site.program = program; isReboot {
+// startThisRelease takes a site whose gateway has stopped.
+func (m *testMesh) startThisRelease(site *testSite, isReboot bool) {
+	if site.program = ""; isReboot {
 		site.gateway.runScript("rm -r %q/run", site.directory)
 	}
 	m.startDaemon(site)
@@ -98,15 +97,23 @@ func TestUpgradeUnderTrafficResetsNoConnectionAndLiftsNoDenial(t *testing.T) {
 	t.Parallel()
 	slowtest.SkipIfShort(t)
 	previous := releasetest.BuildPrevious(t)
-	for name, order := range map[string][2]int{"hub first": {serverSite, clientSite}, "hub last": {clientSite, serverSite}} {
+	for name, steps := range map[string][][]int{
+		"hub first": {{serverSite}, {clientSite}}, "hub last": {{clientSite}, {serverSite}},
+		"both at once": {{serverSite, clientSite}}, // Only the files tell who opened a flow.
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := startMixedMesh(t, previous, func(*testMesh) []*testSite { return nil })
 			traffic := m.startDeniedTraffic(t)
-			for index, id := range order { // The second site also reboots, which loses the runtime copy of its files.
-				m.replaceDaemon(m.sites[id], "", index == 1)
-				traffic.checkFlows("after the upgrade of "+m.sites[id].getName(), true)
-				if _, err := os.Stat(m.sites[id].directory + "/data/connections.bin"); err == nil {
+			for index, ids := range steps {
+				for _, id := range ids {
+					_ = m.sites[id].daemon.stopWithSignal(syscall.SIGTERM)
+				}
+				for _, id := range ids { // The second site also reboots, which loses the runtime copy of its files.
+					m.startThisRelease(m.sites[id], index == 1)
+				}
+				traffic.checkFlows(fmt.Sprint("after the upgrade of the sites ", ids), true)
+				if _, err := os.Stat(m.sites[ids[0]].directory + "/data/connections.bin"); err == nil {
 					t.Error("the file of connections remains, expected it to be imported once")
 				}
 			}
@@ -129,7 +136,8 @@ func TestMixedPairKeepsItsFlowsThroughFaults(t *testing.T) {
 			traffic.checkFlows("after a crash of this release", true)
 			m.restartDaemon(old)
 			traffic.checkFlows("after a crash of the previous release", true)
-			m.replaceDaemon(upgraded, "", true)
+			_ = upgraded.daemon.stopWithSignal(os.Kill)
+			m.startThisRelease(upgraded, true)
 			traffic.checkFlows("after a reboot of this release", true)
 
 			// The client's host only receives, so the server's gateway learns of the move from the binding alone.
