@@ -108,7 +108,7 @@ func ParseToken(text []byte) (*Token, error) {
 	if err = cbor.Unmarshal(data, &token.tokenFields); err == nil {
 		token.Grant, err = config.DecodeGrant(token.EncodedGrant)
 	}
-	if err == nil && (!token.isWithinLimits() || len(token.listContacts()) == 0) {
+	if err == nil && (!token.isWithinLimits() || len(slices.Concat(token.groupContacts())) == 0) {
 		err = fmt.Errorf("expected 1 to %d hubs on the site's networks, and at most %d uplinks each", maxHubCount, mesh.MaxUplinks)
 	}
 	if err != nil {
@@ -133,8 +133,15 @@ func (c contact) String() string {
 }
 
 // listContacts returns the contacts with a metered uplink last, and otherwise in random order, which spreads a rollout over the hubs.
-func (t *Token) listContacts() []contact {
-	var unmetered, metered []contact
+func (t *Token) listContacts(random *rand.Rand) []contact {
+	unmetered, metered := t.groupContacts()
+	for _, contacts := range [][]contact{unmetered, metered} {
+		random.Shuffle(len(contacts), reflect.Swapper(contacts))
+	}
+	return append(unmetered, metered...)
+}
+
+func (t *Token) groupContacts() (unmetered, metered []contact) {
 	for index := range t.Hubs {
 		for _, local := range t.Uplinks {
 			for _, remote := range t.Hubs[index].Uplinks {
@@ -148,8 +155,5 @@ func (t *Token) listContacts() []contact {
 			}
 		}
 	}
-	for _, contacts := range [][]contact{unmetered, metered} {
-		rand.Shuffle(len(contacts), reflect.Swapper(contacts))
-	}
-	return append(unmetered, metered...)
+	return unmetered, metered
 }

@@ -1,6 +1,7 @@
 package enrollclient
 
 import (
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
@@ -80,7 +81,7 @@ func FuzzParseToken(f *testing.F) {
 			return
 		}
 		_, packet, err := enrollment.OpenChannel(1, token.Grant.SignEnrollment(token.Key, siteKey.Public()), siteKey, siteKey.Public())
-		if err != nil || len(packet) > wire.MaxPacketSize || len(token.listContacts()) == 0 {
+		if err != nil || len(packet) > wire.MaxPacketSize || len(token.listContacts(rand.New(rand.NewPCG(1, 2)))) == 0 {
 			t.Errorf("error %v and a handshake of %d bytes, expected a contact and a handshake that fits a packet", err, len(packet))
 		}
 	})
@@ -109,8 +110,9 @@ func TestHubCannotForgeTheConfiguration(t *testing.T) {
 		for index := range testCase.signatureCount {
 			update.Certificate.Signatures[index] = gossip.SignVersion(configtest.SiteKey(index+1).SigningKey(), testCase.signed)
 		}
-		a := attempt{Options: Options{Token: token, Key: key}, chunks: [][]byte{enrollment.CompressDownload(wire.EncodeConfigMessage(update))}}
-		if _, err := a.verifyVersion(); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		machine := &Machine{options: Options{Token: token, Key: key}}
+		_, err := machine.verifyVersion(enrollment.CompressDownload(wire.EncodeConfigMessage(update)))
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected %q", err, expected)
 		}
 	}

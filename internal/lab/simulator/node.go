@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
@@ -37,6 +38,7 @@ type node struct {
 	launchTime time.Duration // of the first process; scenario.Forever once it has started
 
 	clockOffset time.Duration // the machine's clock minus the run time, without its drift
+	genesis     *config.Config
 	disk        *store.Memory
 	savedDisk   *store.Memory // for scenario.DiskOld
 	process     *process      // nil while the gateway is stopped
@@ -59,6 +61,7 @@ func newNode(sim *simulation, site *scenario.Site) (*node, error) {
 		random:     sim.scenario.NewRandom("simulated machine", int(site.ID)),
 		now:        sim.now,
 		launchTime: sim.now,
+		genesis:    sim.genesis,
 		disk:       store.NewMemory(),
 		interfaces: sim.plan.NewInterfaces(site.ID),
 		inbox:      inbox{arrivals: &sim.arrivals[site.ID-1]},
