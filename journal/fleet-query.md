@@ -78,3 +78,24 @@ go test ./internal/lab/simulator -run FleetQuery/split -v -fleet-scale 1 -fleet-
 go test ./cmd/pathmesh-lab -run TestFleet -v -full-fleet
 go test ./internal/gateway -run '^$' -bench FleetQueryAtHub -benchtime 1x
 ```
+
+## Thousands of absent sites
+
+Machines that have enrolled at a warehouse and are then shipped have keys, but no gateway. Each hub tried up to 512 sites that nobody heard, and the transport repeats
+a handshake on every tunnel and through the relays for seconds. `TestFleetQueryIsCheapWithThousandsOfAbsentSites` counts what 8 gateways send for one query among 3,000 sites, retransmissions included (virtual time):
+
+| Unheard sites with a home relay that answered | Bytes |
+|---|--:|
+| Up to 512 for each hub, as before | 93 MB |
+| 32 in the query | 1.5 MB |
+| **Kept:** 8 | 0.33 MB |
+
+A running site probes its home relays, so one of them that answers the survey already knows that the site is absent. The large quota remains for sites whose homes both failed to answer.
+Not built: cancelling a request when its query ends, which would also make those cheaper.
+
+## Metrics and ping
+
+`/metrics/fleet` makes one query for each scrape instead of polling on a timer, so an unscraped mesh still sends nothing.
+
+`ping` reuses the probes instead of an echo message of its own. So it opens NAT tunnels, works towards release 0.3, and shows the figures that routing sees.
+The price is that loss and jitter are the estimator's, over 10 s, and no count of requests and replies.

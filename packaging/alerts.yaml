@@ -62,3 +62,26 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} stalls or overflows its socket buffers."}
+  # These need one target instead of every gateway: /metrics/fleet, scraped by a job named "pathmesh-fleet".
+  - name: pathmesh-fleet
+    rules:
+      - alert: PathmeshFleetUnknown
+        expr: absent(up{job="pathmesh-fleet"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No gateway reports the fleet."}
+      - alert: PathmeshSiteDown
+        expr: max by (site, region) (pathmesh_fleet_site_up) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Site {{ $labels.site }} in {{ $labels.region }} is down or cut off."}
+      - alert: PathmeshSiteNotReady
+        expr: max by (site, cause) (pathmesh_fleet_site_not_ready)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Site {{ $labels.site }} is not ready: {{ $labels.cause }}."}
+      - alert: PathmeshSharedFault
+        expr: max by (scope, region, carrier, symptom) (pathmesh_fleet_suspected_fault)
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Suspected {{ $labels.scope }} fault: {{ $labels.symptom }} at {{ $labels.carrier }} {{ $labels.region }}."}

@@ -58,16 +58,17 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 	daemontest.WaitUntil(t, "site-7 applies version 2", func() bool { return gateways[6].GetStatus().Version == 2 })
 
 	for commandLine, pattern := range map[string]string{
-		"status --gateway SITE-7":                `Site: +site-7 `,
-		"status --gateway site-6":                `Site: +site-6 `,
-		"peers --gateway site-7":                 `\nsite-1 +region-1 `,
-		"paths site-1 --gateway site-7":          `\n\w+ > site-1:\w+ `,
-		"flows --gateway site-7 --json":          `"flows": \[\]`,
-		"explain --site site-1 --gateway site-7": `SLA: +no limits`,
-		"events --gateway site-7":                `version_applied`,
-		"operator list --gateway site-7":         `\nviewer .* read-only`,
-		"policy history --gateway site-7":        `version 2 .* by admin`,
-		"replica status --gateway site-7":        `leader`,
+		"ping site-6 --duration 2s --gateway site-7": `(?s)^PATH +STATE +LATENCY.*> site-6:.*paths to site-6 answered within 2s`,
+		"status --gateway SITE-7":                    `Site: +site-7 `,
+		"status --gateway site-6":                    `Site: +site-6 `,
+		"peers --gateway site-7":                     `\nsite-1 +region-1 `,
+		"paths site-1 --gateway site-7":              `\n\w+ > site-1:\w+ `,
+		"flows --gateway site-7 --json":              `"flows": \[\]`,
+		"explain --site site-1 --gateway site-7":     `SLA: +no limits`,
+		"events --gateway site-7":                    `version_applied`,
+		"operator list --gateway site-7":             `\nviewer .* read-only`,
+		"policy history --gateway site-7":            `version 2 .* by admin`,
+		"replica status --gateway site-7":            `leader`,
 	} {
 		expectCommandOutput(t, commandLine+asViewer, 0, pattern)
 	}

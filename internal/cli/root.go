@@ -115,7 +115,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
 		newExportGenesisCommand, newInventoryCommand, newFleetCommand,
 		newStatusCommand, newPeersCommand, newPathsCommand, newRoutesCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
-		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
+		newHistoryCommand, newPingCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
 		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand, newSegmentCommand, newSettingsCommand,
 	} {

@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/server/fleetview"
 )
@@ -53,4 +54,30 @@ func TestPlannedSitesAreNeitherContactedNorCountedAsDown(t *testing.T) {
 	}
 	failUplinks(f.target, mpls, isp, lte) // an isolated gateway tries random sites and backup relays
 	f.RunFor(3 * time.Minute)
+}
+
+func TestFleetQueryIsCheapWithThousandsOfAbsentSites(t *testing.T) {
+	t.Parallel()
+	const runningCount, siteCount, maxQueryBytes = 8, 3000, 600_000
+	sentBytes := 0
+	network := gatewaytest.NewMesh(t, configtest.New(t, siteCount), func(options *gateway.Options) {
+		sender := options.Sender
+		options.Sender = senderFunc(func(datagram mesh.Datagram) {
+			sentBytes += len(datagram.Payload)
+			sender.SendDatagram(datagram)
+		})
+	})
+	network.Nodes = network.Nodes[:runningCount]
+	const period = 15 * time.Second // It spans every retransmission to an absent site.
+	network.RunFor(period)
+	sentBytes = 0
+	network.RunFor(period)
+	sentBytes = -sentBytes // The query costs what exceeds a period without one.
+	endTime, origin := network.Now.Add(period), network.Nodes[runningCount-1]
+	fleet := fleetview.Encode(origin.Site.ID, collectFleet(t, network, origin))
+	network.RunFor(endTime.Sub(network.Now))
+	t.Logf("all gateways sent %d bytes for the fleet query", sentBytes)
+	if fleet.AnsweredSiteCount != runningCount || len(fleet.UnansweredSites) != siteCount-runningCount || sentBytes > maxQueryBytes {
+		t.Errorf("%d sites answered at a cost of %d bytes, expected %d and at most %d", fleet.AnsweredSiteCount, sentBytes, runningCount, maxQueryBytes)
+	}
 }

@@ -26,6 +26,10 @@ const (
 	// These limit such sites for each hub, and for a local site that is no hub and reaches none.
 	maxUnheardPerHub    = 512
 	maxUnheardPerBranch = 64
+	// A site probes its home relays all the time. If one of those answers and does not hear it, the site is almost certainly
+	// absent, as thousands are while their machines are shipped. This limits such sites in the whole query:
+	// each costs about 50 kB of handshakes.
+	maxAbsentCount = 8
 
 	// maxFleetAge is how long a result is reused, which bounds the load that any number of clients can cause.
 	maxFleetAge = time.Second
@@ -150,7 +154,11 @@ func assignSites(active *config.Config, local mesh.SiteID, hubs []surveyedHub) m
 	if index := slices.IndexFunc(hubs, func(hub surveyedHub) bool { return hub.site == local }); index >= 0 {
 		localHeard = hubs[index].heardSites
 	}
-	assignments := map[mesh.SiteID]mesh.SiteSet{}
+	var answeringHubs mesh.SiteSet
+	for _, hub := range hubs {
+		answeringHubs.Add(hub.site)
+	}
+	assignments, absentCount := map[mesh.SiteID]mesh.SiteSet{}, 0
 	for _, site := range sites {
 		selected := slices.MinFunc(collectors, func(a, b *collector) int { return compareCollectors(site, a, b) })
 		collectorSite, isHeard := selected.site, selected.heardSites.Contains(site.ID)
@@ -160,6 +168,11 @@ func assignSites(active *config.Config, local mesh.SiteID, hubs []surveyedHub) m
 		case isHeard:
 			selected.siteCount++
 		case selected.unheardQuota > 0:
+			if slices.ContainsFunc(active.HomeRelays(site.ID), answeringHubs.Contains) {
+				if absentCount++; absentCount > maxAbsentCount {
+					continue
+				}
+			}
 			selected.siteCount++
 			selected.unheardQuota--
 		default:

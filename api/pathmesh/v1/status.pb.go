@@ -1309,6 +1309,165 @@ func (x *ListPathsResponse) GetPaths() []*PathStatus {
 	return nil
 }
 
+type QueryPathsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// From 100 to 8,000. 0 selects 3,000.
+	DurationMs    uint32 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryPathsRequest) Reset() {
+	*x = QueryPathsRequest{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryPathsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryPathsRequest) ProtoMessage() {}
+
+func (x *QueryPathsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryPathsRequest.ProtoReflect.Descriptor instead.
+func (*QueryPathsRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *QueryPathsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *QueryPathsRequest) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+type QueryPathsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Paths         []*QueriedPath         `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryPathsResponse) Reset() {
+	*x = QueryPathsResponse{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryPathsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryPathsResponse) ProtoMessage() {}
+
+func (x *QueryPathsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryPathsResponse.ProtoReflect.Descriptor instead.
+func (*QueryPathsResponse) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *QueryPathsResponse) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *QueryPathsResponse) GetPaths() []*QueriedPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type QueriedPath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its measurements cover the last 10 s.
+	Status *PathStatus `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// A round trip has completed that began during the call.
+	Answered      bool `protobuf:"varint,2,opt,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueriedPath) Reset() {
+	*x = QueriedPath{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueriedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueriedPath) ProtoMessage() {}
+
+func (x *QueriedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueriedPath.ProtoReflect.Descriptor instead.
+func (*QueriedPath) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *QueriedPath) GetStatus() *PathStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *QueriedPath) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
 type ExplainFlowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Subject:
@@ -1322,7 +1481,7 @@ type ExplainFlowRequest struct {
 
 func (x *ExplainFlowRequest) Reset() {
 	*x = ExplainFlowRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1493,7 @@ func (x *ExplainFlowRequest) String() string {
 func (*ExplainFlowRequest) ProtoMessage() {}
 
 func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1506,7 @@ func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowRequest.ProtoReflect.Descriptor instead.
 func (*ExplainFlowRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExplainFlowRequest) GetSubject() isExplainFlowRequest_Subject {
@@ -1424,7 +1583,7 @@ type ExplainFlowResponse struct {
 
 func (x *ExplainFlowResponse) Reset() {
 	*x = ExplainFlowResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1595,7 @@ func (x *ExplainFlowResponse) String() string {
 func (*ExplainFlowResponse) ProtoMessage() {}
 
 func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1608,7 @@ func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowResponse.ProtoReflect.Descriptor instead.
 func (*ExplainFlowResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExplainFlowResponse) GetPolicy() string {
@@ -1569,7 +1728,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1740,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1753,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Candidate) GetStatus() *PathStatus {
@@ -1654,7 +1813,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1825,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1838,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -1712,7 +1871,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1883,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1896,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1776,7 +1935,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1947,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1960,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1981,7 +2140,7 @@ type FlowMove struct {
 
 func (x *FlowMove) Reset() {
 	*x = FlowMove{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2152,7 @@ func (x *FlowMove) String() string {
 func (*FlowMove) ProtoMessage() {}
 
 func (x *FlowMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2165,7 @@ func (x *FlowMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowMove.ProtoReflect.Descriptor instead.
 func (*FlowMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FlowMove) GetPolicy() string {
@@ -2100,7 +2259,7 @@ type SecondPathChange struct {
 
 func (x *SecondPathChange) Reset() {
 	*x = SecondPathChange{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2271,7 @@ func (x *SecondPathChange) String() string {
 func (*SecondPathChange) ProtoMessage() {}
 
 func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2284,7 @@ func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPathChange.ProtoReflect.Descriptor instead.
 func (*SecondPathChange) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SecondPathChange) GetPolicy() string {
@@ -2196,7 +2355,7 @@ type SetUplinkDrainedRequest struct {
 
 func (x *SetUplinkDrainedRequest) Reset() {
 	*x = SetUplinkDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2367,7 @@ func (x *SetUplinkDrainedRequest) String() string {
 func (*SetUplinkDrainedRequest) ProtoMessage() {}
 
 func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2380,7 @@ func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetUplinkDrainedRequest) GetUplink() string {
@@ -2254,7 +2413,7 @@ type SetUplinkDrainedResponse struct {
 
 func (x *SetUplinkDrainedResponse) Reset() {
 	*x = SetUplinkDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2425,7 @@ func (x *SetUplinkDrainedResponse) String() string {
 func (*SetUplinkDrainedResponse) ProtoMessage() {}
 
 func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2438,7 @@ func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
@@ -2301,7 +2460,7 @@ type SetServiceDrainedRequest struct {
 
 func (x *SetServiceDrainedRequest) Reset() {
 	*x = SetServiceDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2472,7 @@ func (x *SetServiceDrainedRequest) String() string {
 func (*SetServiceDrainedRequest) ProtoMessage() {}
 
 func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2485,7 @@ func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetServiceDrainedRequest) GetService() string {
@@ -2359,7 +2518,7 @@ type SetServiceDrainedResponse struct {
 
 func (x *SetServiceDrainedResponse) Reset() {
 	*x = SetServiceDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2530,7 @@ func (x *SetServiceDrainedResponse) String() string {
 func (*SetServiceDrainedResponse) ProtoMessage() {}
 
 func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2543,7 @@ func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetServiceDrainedResponse) GetService() *ServiceStatus {
@@ -2520,7 +2679,17 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x10ListPathsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"B\n" +
 	"\x11ListPathsResponse\x12-\n" +
-	"\x05paths\x18\x01 \x03(\v2\x17.pathmesh.v1.PathStatusR\x05paths\"t\n" +
+	"\x05paths\x18\x01 \x03(\v2\x17.pathmesh.v1.PathStatusR\x05paths\"H\n" +
+	"\x11QueryPathsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\rR\n" +
+	"durationMs\"X\n" +
+	"\x12QueryPathsResponse\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
+	"\x05paths\x18\x02 \x03(\v2\x18.pathmesh.v1.QueriedPathR\x05paths\"Z\n" +
+	"\vQueriedPath\x12/\n" +
+	"\x06status\x18\x01 \x01(\v2\x17.pathmesh.v1.PathStatusR\x06status\x12\x1a\n" +
+	"\banswered\x18\x02 \x01(\bR\banswered\"t\n" +
 	"\x12ExplainFlowRequest\x12\x19\n" +
 	"\aflow_id\x18\x01 \x01(\x04H\x00R\x06flowId\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.pathmesh.v1.OpenFlowRequestH\x00R\arequestB\t\n" +
@@ -2614,11 +2783,13 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"Q\n" +
 	"\x19SetServiceDrainedResponse\x124\n" +
-	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\xd5\x06\n" +
+	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\xa4\a\n" +
 	"\rStatusService\x12J\n" +
 	"\tGetStatus\x12\x1d.pathmesh.v1.GetStatusRequest\x1a\x1e.pathmesh.v1.GetStatusResponse\x12J\n" +
 	"\tListPeers\x12\x1d.pathmesh.v1.ListPeersRequest\x1a\x1e.pathmesh.v1.ListPeersResponse\x12J\n" +
 	"\tListPaths\x12\x1d.pathmesh.v1.ListPathsRequest\x1a\x1e.pathmesh.v1.ListPathsResponse\x12M\n" +
+	"\n" +
+	"QueryPaths\x12\x1e.pathmesh.v1.QueryPathsRequest\x1a\x1f.pathmesh.v1.QueryPathsResponse\x12M\n" +
 	"\n" +
 	"ListRoutes\x12\x1e.pathmesh.v1.ListRoutesRequest\x1a\x1f.pathmesh.v1.ListRoutesResponse\x12P\n" +
 	"\vExplainFlow\x12\x1f.pathmesh.v1.ExplainFlowRequest\x1a .pathmesh.v1.ExplainFlowResponse\x12M\n" +
@@ -2642,7 +2813,7 @@ func file_pathmesh_v1_status_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_status_proto_rawDescData
 }
 
-var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: pathmesh.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: pathmesh.v1.GetStatusResponse
@@ -2659,102 +2830,109 @@ var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*PeerStatus)(nil),                // 12: pathmesh.v1.PeerStatus
 	(*ListPathsRequest)(nil),          // 13: pathmesh.v1.ListPathsRequest
 	(*ListPathsResponse)(nil),         // 14: pathmesh.v1.ListPathsResponse
-	(*ExplainFlowRequest)(nil),        // 15: pathmesh.v1.ExplainFlowRequest
-	(*ExplainFlowResponse)(nil),       // 16: pathmesh.v1.ExplainFlowResponse
-	(*Candidate)(nil),                 // 17: pathmesh.v1.Candidate
-	(*ListEventsRequest)(nil),         // 18: pathmesh.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),        // 19: pathmesh.v1.ListEventsResponse
-	(*Event)(nil),                     // 20: pathmesh.v1.Event
-	(*FlowMove)(nil),                  // 21: pathmesh.v1.FlowMove
-	(*SecondPathChange)(nil),          // 22: pathmesh.v1.SecondPathChange
-	(*SetUplinkDrainedRequest)(nil),   // 23: pathmesh.v1.SetUplinkDrainedRequest
-	(*SetUplinkDrainedResponse)(nil),  // 24: pathmesh.v1.SetUplinkDrainedResponse
-	(*SetServiceDrainedRequest)(nil),  // 25: pathmesh.v1.SetServiceDrainedRequest
-	(*SetServiceDrainedResponse)(nil), // 26: pathmesh.v1.SetServiceDrainedResponse
-	nil,                               // 27: pathmesh.v1.EventCounters.FlowDecisionsEntry
-	nil,                               // 28: pathmesh.v1.EventCounters.FlowMovesEntry
-	(*PolicyStatus)(nil),              // 29: pathmesh.v1.PolicyStatus
-	(*SiteHealth)(nil),                // 30: pathmesh.v1.SiteHealth
-	(*CopyCounters)(nil),              // 31: pathmesh.v1.CopyCounters
-	(*Quality)(nil),                   // 32: pathmesh.v1.Quality
-	(*Path)(nil),                      // 33: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),           // 34: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                      // 35: pathmesh.v1.Flow
-	(*Route)(nil),                     // 36: pathmesh.v1.Route
-	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
-	(*SLABreach)(nil),                 // 38: pathmesh.v1.SLABreach
-	(*FiveTuple)(nil),                 // 39: pathmesh.v1.FiveTuple
-	(*ListRoutesRequest)(nil),         // 40: pathmesh.v1.ListRoutesRequest
-	(*GetHistoryRequest)(nil),         // 41: pathmesh.v1.GetHistoryRequest
-	(*ListPathSamplesRequest)(nil),    // 42: pathmesh.v1.ListPathSamplesRequest
-	(*ListRoutesResponse)(nil),        // 43: pathmesh.v1.ListRoutesResponse
-	(*GetHistoryResponse)(nil),        // 44: pathmesh.v1.GetHistoryResponse
-	(*ListPathSamplesResponse)(nil),   // 45: pathmesh.v1.ListPathSamplesResponse
+	(*QueryPathsRequest)(nil),         // 15: pathmesh.v1.QueryPathsRequest
+	(*QueryPathsResponse)(nil),        // 16: pathmesh.v1.QueryPathsResponse
+	(*QueriedPath)(nil),               // 17: pathmesh.v1.QueriedPath
+	(*ExplainFlowRequest)(nil),        // 18: pathmesh.v1.ExplainFlowRequest
+	(*ExplainFlowResponse)(nil),       // 19: pathmesh.v1.ExplainFlowResponse
+	(*Candidate)(nil),                 // 20: pathmesh.v1.Candidate
+	(*ListEventsRequest)(nil),         // 21: pathmesh.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 22: pathmesh.v1.ListEventsResponse
+	(*Event)(nil),                     // 23: pathmesh.v1.Event
+	(*FlowMove)(nil),                  // 24: pathmesh.v1.FlowMove
+	(*SecondPathChange)(nil),          // 25: pathmesh.v1.SecondPathChange
+	(*SetUplinkDrainedRequest)(nil),   // 26: pathmesh.v1.SetUplinkDrainedRequest
+	(*SetUplinkDrainedResponse)(nil),  // 27: pathmesh.v1.SetUplinkDrainedResponse
+	(*SetServiceDrainedRequest)(nil),  // 28: pathmesh.v1.SetServiceDrainedRequest
+	(*SetServiceDrainedResponse)(nil), // 29: pathmesh.v1.SetServiceDrainedResponse
+	nil,                               // 30: pathmesh.v1.EventCounters.FlowDecisionsEntry
+	nil,                               // 31: pathmesh.v1.EventCounters.FlowMovesEntry
+	(*PolicyStatus)(nil),              // 32: pathmesh.v1.PolicyStatus
+	(*SiteHealth)(nil),                // 33: pathmesh.v1.SiteHealth
+	(*CopyCounters)(nil),              // 34: pathmesh.v1.CopyCounters
+	(*Quality)(nil),                   // 35: pathmesh.v1.Quality
+	(*Path)(nil),                      // 36: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 37: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 38: pathmesh.v1.Flow
+	(*Route)(nil),                     // 39: pathmesh.v1.Route
+	(*timestamppb.Timestamp)(nil),     // 40: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 41: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 42: pathmesh.v1.FiveTuple
+	(*ListRoutesRequest)(nil),         // 43: pathmesh.v1.ListRoutesRequest
+	(*GetHistoryRequest)(nil),         // 44: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 45: pathmesh.v1.ListPathSamplesRequest
+	(*ListRoutesResponse)(nil),        // 46: pathmesh.v1.ListRoutesResponse
+	(*GetHistoryResponse)(nil),        // 47: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 48: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	6,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
 	5,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
 	4,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
-	29, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
+	32, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
 	3,  // 4: pathmesh.v1.GetStatusResponse.redundancy:type_name -> pathmesh.v1.RedundancyStatus
-	30, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
+	33, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
 	2,  // 6: pathmesh.v1.GetStatusResponse.settings:type_name -> pathmesh.v1.Setting
-	31, // 7: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
-	27, // 8: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	28, // 9: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	34, // 7: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
+	30, // 8: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	31, // 9: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
 	7,  // 10: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
 	7,  // 11: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	32, // 12: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
-	33, // 13: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	35, // 12: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
+	36, // 13: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
 	8,  // 14: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
 	12, // 15: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
 	9,  // 16: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
 	9,  // 17: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	34, // 18: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	35, // 19: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	21, // 20: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	17, // 21: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	36, // 22: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
-	9,  // 23: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	20, // 24: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	37, // 25: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	33, // 26: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	21, // 27: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	38, // 28: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	22, // 29: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
-	9,  // 30: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	9,  // 31: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	39, // 32: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	33, // 33: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
-	39, // 34: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
-	33, // 35: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
-	6,  // 36: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	4,  // 37: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 38: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	10, // 39: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	13, // 40: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	40, // 41: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
-	15, // 42: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	18, // 43: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	41, // 44: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	42, // 45: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	23, // 46: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	25, // 47: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 48: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	11, // 49: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	14, // 50: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	43, // 51: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
-	16, // 52: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	19, // 53: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	44, // 54: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	45, // 55: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	24, // 56: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	26, // 57: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	48, // [48:58] is the sub-list for method output_type
-	38, // [38:48] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	17, // 18: pathmesh.v1.QueryPathsResponse.paths:type_name -> pathmesh.v1.QueriedPath
+	9,  // 19: pathmesh.v1.QueriedPath.status:type_name -> pathmesh.v1.PathStatus
+	37, // 20: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	38, // 21: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	24, // 22: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	20, // 23: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	39, // 24: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
+	9,  // 25: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	23, // 26: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	40, // 27: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	36, // 28: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	24, // 29: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	41, // 30: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	25, // 31: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	9,  // 32: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	9,  // 33: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	42, // 34: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	36, // 35: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	42, // 36: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	36, // 37: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	6,  // 38: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	4,  // 39: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 40: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	10, // 41: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	13, // 42: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	15, // 43: pathmesh.v1.StatusService.QueryPaths:input_type -> pathmesh.v1.QueryPathsRequest
+	43, // 44: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
+	18, // 45: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	21, // 46: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	44, // 47: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	45, // 48: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	26, // 49: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	28, // 50: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 51: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	11, // 52: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	14, // 53: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	16, // 54: pathmesh.v1.StatusService.QueryPaths:output_type -> pathmesh.v1.QueryPathsResponse
+	46, // 55: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
+	19, // 56: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	22, // 57: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	47, // 58: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	48, // 59: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	27, // 60: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	29, // 61: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	51, // [51:62] is the sub-list for method output_type
+	40, // [40:51] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2767,13 +2945,13 @@ func file_pathmesh_v1_status_proto_init() {
 	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()
 	file_pathmesh_v1_routes_proto_init()
-	file_pathmesh_v1_status_proto_msgTypes[15].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[18].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),
 	}
-	file_pathmesh_v1_status_proto_msgTypes[16].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[20].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[19].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[20].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[23].OneofWrappers = []any{
 		(*Event_Version)(nil),
 		(*Event_Uplink)(nil),
 		(*Event_Path)(nil),
@@ -2788,7 +2966,7 @@ func file_pathmesh_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_status_proto_rawDesc), len(file_pathmesh_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,5 +1,5 @@
-// Package exporter serves a gateway's Prometheus metrics. No label names a peer
-// or a flow, so the number of series does not grow with the mesh.
+// Package exporter serves a gateway's Prometheus metrics. Except in those of the fleet, no label
+// names a peer or a flow, so the number of series does not grow with the mesh.
 package exporter
 
 import (

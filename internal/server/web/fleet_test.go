@@ -2,7 +2,10 @@ package web
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -61,4 +64,28 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 	page.WaitForText("#site-health .bad", "Not ready: disk; "+markupName)
 	page.ExpectReadableOnPhone()
 	page.ExpectNoneCutOff("#faults li, #regions .suspected, #unhealthy td, #unanswered td, #policies td, #refresh")
+}
+
+func TestFleetMetricsDescribeEverySite(t *testing.T) {
+	source := newFakeSource()
+	source.status.Uplinks[0].State = "down"
+	scrape := func() (int, string) {
+		recorder := httptest.NewRecorder()
+		newLoopbackHandler(source).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost/metrics/fleet", nil))
+		return recorder.Code, recorder.Body.String()
+	}
+	_, text := scrape()
+	for _, line := range []string{
+		`pathmesh_fleet_site_up{region="west",site="west-4"} 0`, `pathmesh_fleet_site_up{region="",site="west-1"} 1`,
+		`pathmesh_fleet_site_healthy{region="",site="west-1"} 0`, `pathmesh_fleet_uplinks{carrier="isp",region="west",state="degraded"} 3`,
+		`pathmesh_fleet_release_sites{release="v1"} 1`, `pathmesh_fleet_site_metered_load_bytes_per_second{region="",site="west-1"} 125000`,
+	} {
+		if !strings.Contains(text, line+"\n") {
+			t.Errorf("the metrics lack %s:\n%s", line, text)
+		}
+	}
+	source.err = errors.New("a hub refused")
+	if code, text := scrape(); code != http.StatusServiceUnavailable {
+		t.Errorf("a refused query gives status %d and %q, expected a failed scrape", code, text)
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/server/exporter"
 )
 
 //go:embed static
@@ -41,6 +42,7 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 	mux := http.NewServeMux()
 	mux.Handle("GET /", newStaticFileHandler())
 	mux.Handle("GET /metrics", limitRate(metrics))
+	mux.Handle("GET /metrics/fleet", limitRate(exporter.NewFleetHandler(source.GetFleet)))
 	mux.Handle("GET /healthz", newHealthHandler(source, false))
 	mux.Handle("GET /readyz", newHealthHandler(source, true))
 	mux.Handle("GET /api/status", newJSONHandler(func(ctx context.Context, _ url.Values) (proto.Message, error) {

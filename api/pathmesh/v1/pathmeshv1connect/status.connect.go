@@ -39,6 +39,9 @@ const (
 	StatusServiceListPeersProcedure = "/pathmesh.v1.StatusService/ListPeers"
 	// StatusServiceListPathsProcedure is the fully-qualified name of the StatusService's ListPaths RPC.
 	StatusServiceListPathsProcedure = "/pathmesh.v1.StatusService/ListPaths"
+	// StatusServiceQueryPathsProcedure is the fully-qualified name of the StatusService's QueryPaths
+	// RPC.
+	StatusServiceQueryPathsProcedure = "/pathmesh.v1.StatusService/QueryPaths"
 	// StatusServiceListRoutesProcedure is the fully-qualified name of the StatusService's ListRoutes
 	// RPC.
 	StatusServiceListRoutesProcedure = "/pathmesh.v1.StatusService/ListRoutes"
@@ -70,6 +73,8 @@ type StatusServiceClient interface {
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	// Returns the measured paths to one peer or to all.
 	ListPaths(context.Context, *v1.ListPathsRequest) (*v1.ListPathsResponse, error)
+	// Probes every tunnel to a site, and a path to each of its uplinks through each of its home relays.
+	QueryPaths(context.Context, *v1.QueryPathsRequest) (*v1.QueryPathsResponse, error)
 	// Returns the static and learned routes, or those that contain an address.
 	ListRoutes(context.Context, *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error)
 	// Evaluates the candidate paths of a live or hypothetical flow. It opens no flow.
@@ -113,6 +118,12 @@ func NewStatusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+StatusServiceListPathsProcedure,
 			connect.WithSchema(statusServiceMethods.ByName("ListPaths")),
+			connect.WithClientOptions(opts...),
+		),
+		queryPaths: connect.NewClient[v1.QueryPathsRequest, v1.QueryPathsResponse](
+			httpClient,
+			baseURL+StatusServiceQueryPathsProcedure,
+			connect.WithSchema(statusServiceMethods.ByName("QueryPaths")),
 			connect.WithClientOptions(opts...),
 		),
 		listRoutes: connect.NewClient[v1.ListRoutesRequest, v1.ListRoutesResponse](
@@ -165,6 +176,7 @@ type statusServiceClient struct {
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	listPeers         *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
 	listPaths         *connect.Client[v1.ListPathsRequest, v1.ListPathsResponse]
+	queryPaths        *connect.Client[v1.QueryPathsRequest, v1.QueryPathsResponse]
 	listRoutes        *connect.Client[v1.ListRoutesRequest, v1.ListRoutesResponse]
 	explainFlow       *connect.Client[v1.ExplainFlowRequest, v1.ExplainFlowResponse]
 	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
@@ -195,6 +207,15 @@ func (c *statusServiceClient) ListPeers(ctx context.Context, req *v1.ListPeersRe
 // ListPaths calls pathmesh.v1.StatusService.ListPaths.
 func (c *statusServiceClient) ListPaths(ctx context.Context, req *v1.ListPathsRequest) (*v1.ListPathsResponse, error) {
 	response, err := c.listPaths.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// QueryPaths calls pathmesh.v1.StatusService.QueryPaths.
+func (c *statusServiceClient) QueryPaths(ctx context.Context, req *v1.QueryPathsRequest) (*v1.QueryPathsResponse, error) {
+	response, err := c.queryPaths.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -272,6 +293,8 @@ type StatusServiceHandler interface {
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	// Returns the measured paths to one peer or to all.
 	ListPaths(context.Context, *v1.ListPathsRequest) (*v1.ListPathsResponse, error)
+	// Probes every tunnel to a site, and a path to each of its uplinks through each of its home relays.
+	QueryPaths(context.Context, *v1.QueryPathsRequest) (*v1.QueryPathsResponse, error)
 	// Returns the static and learned routes, or those that contain an address.
 	ListRoutes(context.Context, *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error)
 	// Evaluates the candidate paths of a live or hypothetical flow. It opens no flow.
@@ -311,6 +334,12 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 		StatusServiceListPathsProcedure,
 		svc.ListPaths,
 		connect.WithSchema(statusServiceMethods.ByName("ListPaths")),
+		connect.WithHandlerOptions(opts...),
+	)
+	statusServiceQueryPathsHandler := connect.NewUnaryHandlerSimple(
+		StatusServiceQueryPathsProcedure,
+		svc.QueryPaths,
+		connect.WithSchema(statusServiceMethods.ByName("QueryPaths")),
 		connect.WithHandlerOptions(opts...),
 	)
 	statusServiceListRoutesHandler := connect.NewUnaryHandlerSimple(
@@ -363,6 +392,8 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 			statusServiceListPeersHandler.ServeHTTP(w, r)
 		case StatusServiceListPathsProcedure:
 			statusServiceListPathsHandler.ServeHTTP(w, r)
+		case StatusServiceQueryPathsProcedure:
+			statusServiceQueryPathsHandler.ServeHTTP(w, r)
 		case StatusServiceListRoutesProcedure:
 			statusServiceListRoutesHandler.ServeHTTP(w, r)
 		case StatusServiceExplainFlowProcedure:
@@ -396,6 +427,10 @@ func (UnimplementedStatusServiceHandler) ListPeers(context.Context, *v1.ListPeer
 
 func (UnimplementedStatusServiceHandler) ListPaths(context.Context, *v1.ListPathsRequest) (*v1.ListPathsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.ListPaths is not implemented"))
+}
+
+func (UnimplementedStatusServiceHandler) QueryPaths(context.Context, *v1.QueryPathsRequest) (*v1.QueryPathsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.QueryPaths is not implemented"))
 }
 
 func (UnimplementedStatusServiceHandler) ListRoutes(context.Context, *v1.ListRoutesRequest) (*v1.ListRoutesResponse, error) {
