@@ -71,8 +71,10 @@ func (m *testMesh) logDrops() {
 }
 
 // listenUDP returns a socket on all addresses of the namespace.
-func (n *namespace) listenUDP(port int) (socket *net.UDPConn) {
-	n.runInside(func() (err error) { socket, err = net.ListenUDP("udp", &net.UDPAddr{Port: port}); return err })
+func (n *namespace) listenUDP(port int) *net.UDPConn { return n.listenUDPAt(&net.UDPAddr{Port: port}) }
+
+func (n *namespace) listenUDPAt(address *net.UDPAddr) (socket *net.UDPConn) {
+	n.runInside(func() (err error) { socket, err = net.ListenUDP("udp", address); return err })
 	n.tb.Cleanup(func() { _ = socket.Close() })
 	if rawConn, err := socket.SyscallConn(); err == nil {
 		_ = rawConn.Control(enlargeReceiveBuffer)
@@ -86,8 +88,10 @@ func enlargeReceiveBuffer(descriptor uintptr) {
 }
 
 // serveEcho returns every UDP datagram to port to its sender.
-func (n *namespace) serveEcho(port int) {
-	socket := n.listenUDP(port)
+func (n *namespace) serveEcho(port int) { n.serveEchoAt(&net.UDPAddr{Port: port}) }
+
+func (n *namespace) serveEchoAt(address *net.UDPAddr) {
+	socket := n.listenUDPAt(address)
 	go func() {
 		for buffer := make([]byte, 1<<16); ; {
 			size, source, err := socket.ReadFromUDPAddrPort(buffer)
