@@ -35,6 +35,7 @@ type egress struct {
 	routes        *rib.Table  // nil if the segment has been deleted
 	lastAddresses addressPair // have passed checkAddresses
 
+	header    ippacket.Header // of the current frame
 	fragments conntrack.FragmentTracker
 }
 
@@ -96,7 +97,7 @@ func (w *egress) acceptFrame(data []byte) {
 		w.countDrop(DropCatchingUp)
 		return
 	}
-	var header ippacket.Header
+	header := &w.header
 	offload, ok := header.ParseFrame(data)
 	if !ok {
 		w.countDrop(DropMalformed)
@@ -104,9 +105,9 @@ func (w *egress) acceptFrame(data []byte) {
 	}
 	read := frame{packet: data[ippacket.OffloadHeaderSize:], offload: offload}
 	if header.IsFragment {
-		w.acceptFragment(&read, &header)
+		w.acceptFragment(&read, header)
 	} else {
-		w.acceptPacket(&read, &header)
+		w.acceptPacket(&read, header)
 	}
 }
 

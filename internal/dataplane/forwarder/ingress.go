@@ -51,6 +51,7 @@ type ingress struct {
 	isCritical  bool
 	mayCoalesce bool
 
+	stream     streamRun
 	lastSender packetSender // has passed checkAddresses
 }
 
@@ -96,6 +97,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 			}
 		}
 		worker.flushPackets()
+		worker.endStream()
 		worker.transit.flush()
 		worker.answers.flush()
 		if lostCount := worker.reassembler.expirePackets(worker.now); lostCount > 0 {
@@ -219,6 +221,12 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 		w.isCritical = w.isCriticalDuplicate(routes, header, flowHeader.Segment)
 		return false
 	}
+	if w.stream.addSegment(path, routes, header, flowHeader, len(packet)) {
+		w.isCritical = w.stream.isCritical
+		w.received.addPacket(packet)
+		return true
+	}
+	w.endStream()
 	// The remote host's MSS limits what the local host sends, which is the direction whose MTU this site knows.
 	if header.TCPFlags&ippacket.FlagSYN != 0 {
 		header.ClampMSS(packet, w.selectConnectionMTU(path))
@@ -231,6 +239,7 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 		w.holdPacket(&tracked, &result, heldPacket{data: packet, header: *header, arrival: &arrival{path, *flowHeader}})
 	case conntrack.VerdictForward:
 		w.received.addPacket(packet)
+		w.stream.start(path, routes, header, flowHeader, w.isCritical)
 	}
 	return result.Verdict == conntrack.VerdictForward
 }
@@ -264,7 +273,7 @@ func (f *Forwarder) trackInbound(packet *conntrack.Packet, path mesh.Path, heade
 		f.handleExceptions(packet, &result, path.Site)
 	}
 	if result.Verdict == conntrack.VerdictReset {
-		answers.sendReset(packet, &result.Key, path)
+		answers.sendReset(packet, result.Key, path)
 	}
 	return result
 }

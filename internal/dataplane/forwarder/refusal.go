@@ -96,13 +96,13 @@ func (f *Forwarder) writeError(packet *conntrack.Packet, newError func(packet []
 }
 
 // sendReset answers a TCP segment of the connection with key that arrived on path.
-func (t *transmitter) sendReset(packet *conntrack.Packet, key *mesh.ConnectionKey, path mesh.Path) {
+func (t *transmitter) sendReset(packet *conntrack.Packet, key mesh.ConnectionKey, path mesh.Path) {
 	f := t.forwarder
 	if !f.refusals.allowError(packet) {
 		return
 	}
 	if reset := ippacket.NewTCPReset(packet.Data); reset != nil {
-		header := f.appendHeader(nil, path.Site, key, nil, &wire.FlowHeader{Segment: packet.Segment})
+		header := f.appendHeader(nil, path.Site, new(key), nil, &wire.FlowHeader{Segment: packet.Segment})
 		t.sendPayload(datapath.Route{Path: path, Priority: uint8(packet.Routes.Policies.Default().Priority)}, 0, append(header, reset...))
 	}
 }
