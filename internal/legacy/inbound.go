@@ -19,8 +19,8 @@ const (
 	ownerTimeout = 5 * time.Minute
 	// mirrorRefreshInterval keeps the table from expiring the mirror of a binding.
 	mirrorRefreshInterval = time.Minute
-	// inboundReviewInterval also limits how long replies take the path of a packet whose binding is missing.
-	inboundReviewInterval = 5 * time.Second
+	// inboundReviewInterval lets no label of computeArrivalLabel recur before its mirror has ended.
+	inboundReviewInterval = arrivalPeriod
 	// maxDwellTime is the dwell time of release 0.3.
 	maxDwellTime = mesh.MinDwellTime + 100*time.Millisecond
 )
@@ -153,7 +153,7 @@ func (p *peer) reviewInboundBindings(now mesh.Time) {
 	}
 	// The others have ended, belong to an earlier process of either site, or only hold the path of a packet.
 	for _, label := range p.table.ListMirrorLabels(p.site) {
-		if !labels[label] {
+		if !labels[label] && !isRecentArrivalLabel(now, label) {
 			p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordClose, Label: label})
 		}
 	}

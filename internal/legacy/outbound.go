@@ -250,7 +250,7 @@ func (p *peer) restoreBinding(now mesh.Time, record *wire.FlowRecord) {
 	}
 	key := decodeTuple(record.Tuple).Reverse()
 	route := p.packets.describeConnection(key).Route
-	if route == nil && !key.IsZero() && !p.isRestoreComplete && p.table.FindMemberByTuple(key) == nil {
+	if (route == nil || !route.HasRecord()) && !key.IsZero() && !p.isRestoreComplete && p.table.FindMemberByTuple(key) == nil {
 		route = p.adoptGroup(now, decodeState(record, p.site))
 	}
 	if route == nil || !route.IsOwned || route.Site() != p.site || p.connections[key] != nil || len(p.connections) >= maxConnectionBindings {
@@ -263,6 +263,7 @@ func (p *peer) restoreBinding(now mesh.Time, record *wire.FlowRecord) {
 	}
 	p.connections[key] = b
 	p.setGroup(b, route, record.Rate)
+	p.packets.moveConnection(key, route)
 }
 
 // adoptGroup returns nil if the table is full.

@@ -153,20 +153,23 @@ func (a *PacketAdapter) ParsePayload(path mesh.Path, payload []byte, header *wir
 	if !ok || connections == nil || !a.isLegacy(path.Site) || !inner.Parse(packet) {
 		return nil, false
 	}
-	key := conntrack.NewKey(mesh.DefaultSegment, inner.Tuple.Reverse())
+	key, isTCP := conntrack.NewKey(mesh.DefaultSegment, inner.Tuple.Reverse()), inner.Tuple.Protocol == policy.ProtocolTCP
 	known := connections.DescribeConnection(key)
 	isBound := known.MemberRoute != nil && !known.MemberRoute.IsOwned && known.MemberRoute.Site() == path.Site
 
-	// IsOwned leaves the group of a connection as it is, and makes a new one ask the site for its group and its initiator.
-	header.Initiator, header.IsOwned = mesh.InitiatorRemote, true
-	switch isOpening := inner.IsOpening && (!known.Exists || inner.Tuple.Protocol == policy.ProtocolTCP); {
-	case !known.Exists && !isOpening && (inner.Tuple.Protocol == policy.ProtocolTCP || !isBound && connections.MayLackConnection(a.readClock(), routes, key)):
-		header.Initiator = mesh.InitiatorUnknown
-	case !isOpening && known.Route != nil && known.Route.IsOwned && known.Route.Site() == path.Site:
+	header.Initiator = mesh.InitiatorRemote
+	if !known.Exists && !inner.IsOpening && (isTCP || !isBound && connections.MayLackConnection(a.readClock(), routes, key)) {
+		header.Initiator = mesh.InitiatorLocal // Without a cookie, that claim makes the connection ask the site.
+	}
+	switch isNew := !known.Exists || inner.IsOpening && isTCP; {
+	case !isNew && known.Route != nil && known.Route.IsOwned && known.Route.Site() == path.Site,
+		!isNew && !isBound && known.Initiator == mesh.InitiatorLocal,
+		known.MemberRoute != nil && known.MemberRoute.IsOwned && known.MemberRoute.Site() == path.Site:
+		header.IsOwned = true // The connection keeps its group, or takes one with its next outbound packet.
 	case isBound:
-		header.Label, header.IsOwned = known.MemberRoute.Label, false
-	case isOpening || !known.IsQuerying && known.Initiator != mesh.InitiatorLocal:
-		header.Label, header.Paths, header.IsOwned = computeArrivalLabel(paths), paths, false
+		header.Label = known.MemberRoute.Label
+	default:
+		header.Label, header.Paths = computeArrivalLabel(a.readClock(), paths), paths
 	}
 	return packet, true
 }
@@ -196,22 +199,6 @@ func parseNumberedPayload(path mesh.Path, payload []byte, header *wire.FlowHeade
 	}
 	isValid := slices.Max(payload[9:announcingHeaderSize]) < mesh.MaxUplinks && other != path && (other.IsRelayed() || other.RelayIn|other.RelayOut == 0)
 	return payload[announcingHeaderSize:], paths, isValid
-}
-
-// arrivalLabelFlag separates the labels of computeArrivalLabel from those of bindings.
-const arrivalLabelFlag = 1 << 31
-
-// computeArrivalLabel returns the label of the mirror that all of a site's connections without a binding share if they arrive on paths.
-func computeArrivalLabel(paths mesh.PathSet) mesh.GroupLabel {
-	encode := func(path mesh.Path) uint32 {
-		return uint32(path.Relay)<<8 | uint32(path.Local<<6|path.Remote<<4|path.RelayIn<<2|path.RelayOut)
-	}
-	label := encode(paths.Primary)
-	if paths.Second.Exists() {
-		const multiplier = 0x9e3779b1 // Fibonacci hashing
-		label += (encode(paths.Second.Path) + 1) * multiplier
-	}
-	return mesh.GroupLabel(label) | arrivalLabelFlag
 }
 
 // HandleProbe implements forwarder.PeerAdapter.

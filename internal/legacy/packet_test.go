@@ -64,7 +64,7 @@ func FuzzParseNumberedPayload(f *testing.F) {
 			return
 		}
 		// The table stores the paths of a mirror in this encoding.
-		record := wire.GroupRecord{Label: computeArrivalLabel(paths), State: wire.GroupState{GroupDecision: wire.GroupDecision{Paths: paths}}}
+		record := wire.GroupRecord{Label: computeArrivalLabel(0, paths), State: wire.GroupState{GroupDecision: wire.GroupDecision{Paths: paths}}}
 		reader := wire.NewReader(wire.AppendGroupRecord(nil, &record))
 		if stored := wire.ReadGroupRecord(&reader, 3); reader.Err() != nil || stored.State.Paths.Reverse(4) != paths || !bytes.HasSuffix(payload, packet) {
 			t.Errorf("payload %x gives the packet %x and the paths %+v, which are stored as %+v", payload, packet, paths, stored.State.Paths)

@@ -110,6 +110,7 @@ func (p *peer) appendAnswer(q queryRecord) {
 		if route, cookie = p.findGroup(b.label), b.record.TupleProof; initiator == mesh.InitiatorUnknown && cookie != 0 {
 			initiator = mesh.InitiatorLocal
 		}
+		p.packets.moveConnection(q.key, route) // An answer would not take it out of the mirror of its first packet.
 	} else if b := p.inboundByKey[q.key]; b != nil {
 		if route = p.table.FindMirrorRoute(p.site, b.label); initiator == mesh.InitiatorUnknown {
 			initiator = mesh.InitiatorRemote

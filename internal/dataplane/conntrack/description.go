@@ -12,19 +12,19 @@ import (
 
 // Description is what a Table holds for a tuple. Only MemberRoute is set unless the connection Exists.
 type Description struct {
-	Exists, IsQuerying bool
-	IsLocalFirst       bool // its first packet came from the LAN
-	Initiator          mesh.Initiator
-	Route              *pathgroup.Route // nil without a group
-	MemberRoute        *pathgroup.Route // that of the pathgroup.Member with the tuple, or nil
-	ActivityTime       mesh.Time        // the start of the second of its last packet
+	Exists       bool
+	IsLocalFirst bool // its first packet came from the LAN
+	Initiator    mesh.Initiator
+	Route        *pathgroup.Route // nil without a group
+	MemberRoute  *pathgroup.Route // that of the pathgroup.Member with the tuple, or nil
+	ActivityTime mesh.Time        // the start of the second of its last packet
 }
 
 // DescribeConnection returns the state of the tuple with key.
 func (t *Table) DescribeConnection(key mesh.ConnectionKey) (d Description) {
 	t.visitConnection(&key, func(_ *shard, c *connection) {
 		d = Description{
-			Exists: true, IsQuerying: c.isQuerying, IsLocalFirst: c.isLocalFirst, Initiator: c.initiator,
+			Exists: true, IsLocalFirst: c.isLocalFirst, Initiator: c.initiator,
 			Route: t.options.Groups.FindRoute(c.group), ActivityTime: mesh.Time(time.Duration(c.lastSecond) * time.Second),
 		}
 	})
