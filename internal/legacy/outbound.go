@@ -15,6 +15,8 @@ import (
 const (
 	// idleTimeout ends the binding of a connection without packets. Its next packet starts another.
 	idleTimeout = time.Minute
+	// provenIdleTimeout replaces it while the site must keep the proof of a TCP connection. Hosts send keepalives after two hours by default.
+	provenIdleTimeout = 130 * time.Minute
 	// maxConnectionBindings limits those at one site to what a hub of release 0.3 can forward. The replies to others take the path of a packet.
 	maxConnectionBindings = 1 << 18
 )
@@ -263,6 +265,7 @@ func (p *peer) restoreBinding(now mesh.Time, record *wire.FlowRecord) {
 	}
 	p.connections[key] = b
 	p.setGroup(b, route, record.Rate)
+	p.packets.importProvenConnection(now, p.site, key, record.TupleProof)
 	p.packets.moveConnection(key, route)
 }
 
@@ -286,9 +289,13 @@ func (p *peer) reviewConnections(now mesh.Time) {
 	}
 	for _, b := range p.connections {
 		connection := p.packets.describeConnection(b.key)
+		idleTime := now.Sub(connection.ActivityTime)
+		holdsProof := idleTime >= idleTimeout/2 && idleTime < provenIdleTimeout && b.record.TupleProof != 0 && p.packets.needsProof(p.site, b.key)
 		switch route := connection.Route; {
-		case route != nil && route.IsOwned && p.findGroup(route.Label) != nil && now.Sub(connection.ActivityTime) < idleTimeout:
-			b.expiryTime = 0
+		case route != nil && route.IsOwned && p.findGroup(route.Label) != nil && (idleTime < idleTimeout || holdsProof):
+			if b.expiryTime = 0; holdsProof {
+				route.CountSent(1) // The group must last as long as the binding.
+			}
 			p.setGroup(b, p.findGroup(route.Label), p.estimateRate(b, route.Label))
 		case now >= b.expiryTime:
 			p.closeBinding(b)

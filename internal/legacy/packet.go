@@ -205,7 +205,8 @@ func parseNumberedPayload(path mesh.Path, payload []byte, header *wire.FlowHeade
 func (a *PacketAdapter) HandleProbe(path mesh.Path, payload []byte) (answer []byte) {
 	var probe originProbe
 	connections, routes := a.getTables()
-	if size, err := binary.Decode(payload, binary.BigEndian, &probe); err != nil || size != len(payload) || connections == nil || !a.isLegacy(path.Site) {
+	size, err := binary.Decode(payload, binary.BigEndian, &probe)
+	if err != nil || size != len(payload) || connections == nil || !a.isLegacy(path.Site) {
 		return nil
 	}
 	switch probe.Kind {
@@ -226,30 +227,4 @@ func (a *PacketAdapter) HandleProbe(path mesh.Path, payload []byte) (answer []by
 		}
 	}
 	return nil
-}
-
-// The core's goroutine calls the remaining methods. A gateway without a built-in forwarder has no connection, and a is then nil.
-
-func (a *PacketAdapter) describeConnection(key mesh.ConnectionKey) conntrack.Description {
-	if connections, _ := a.getTables(); connections != nil {
-		return connections.DescribeConnection(key)
-	}
-	return conntrack.Description{}
-}
-
-func (a *PacketAdapter) moveConnection(key mesh.ConnectionKey, route *pathgroup.Route) {
-	if connections, routes := a.getTables(); connections != nil && route != nil && routes.OwnsAddress(route.Site(), key.RemoteEndpoint().Addr()) {
-		connections.MoveConnection(key, route)
-	}
-}
-
-// computeCookie requires that a connection exists.
-func (a *PacketAdapter) computeCookie(key mesh.ConnectionKey) uint64 {
-	connections, _ := a.getTables()
-	return connections.ComputeCookie(key)
-}
-
-// sendOriginQuery requires that a connection exists.
-func (a *PacketAdapter) sendOriginQuery(path mesh.Path, key mesh.ConnectionKey) {
-	(*a.forwarder.Load()).SendProbe(path, originProbe{Kind: kindOriginQuery, Tuple: encodeTuple(key)}.encode())
 }

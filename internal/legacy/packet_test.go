@@ -35,7 +35,9 @@ func TestNumberedPacketsHaveTheHeadersOfThirdRelease(t *testing.T) {
 		"numbered original":  {single, directPath, wire.FlowHeader{HasSequence: true, Sequence: 258}, "0600000102"},
 		"retransmission":     {single, directPath, wire.FlowHeader{HasSequence: true, Sequence: 258, Role: wire.RoleRetransmission}, "0700000102"},
 		"original of a pair": {pair, directPath, wire.FlowHeader{HasSequence: true, Sequence: 258}, "0a000001020000000200010100"},
-		"copy of a pair":     {pair, relayedPath, wire.FlowHeader{HasSequence: true, Sequence: 258, Role: wire.RoleSecondCopy}, "0b000001020000000001000000"},
+		"copy of a pair": {
+			pair, relayedPath, wire.FlowHeader{HasSequence: true, Sequence: 258, Role: wire.RoleSecondCopy}, "0b000001020000000001000000",
+		},
 	} {
 		adapter, route, packet := NewPacketAdapter(nil, nil), new(pathgroup.Route), bytes.Repeat([]byte{0x45}, 20)
 		route.Paths = testCase.paths

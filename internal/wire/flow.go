@@ -10,7 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// The messages of the flow protocol. A changed layout takes a new message type.
+// The messages of the flow protocol of wire version 3. Only package legacy uses this file.
 const (
 	MessageFlowUpdate = MessageType(ProtocolFlow) + iota
 	MessageFlowAck
@@ -97,13 +97,6 @@ type FlowDwell struct {
 // FlowDwellUnit is the resolution of FlowDwell.RemainingTime.
 const FlowDwellUnit = 100 * time.Millisecond
 
-// FlowTuple is a 5-tuple without pointers. IPv4 addresses are IPv4-mapped.
-type FlowTuple struct {
-	Source, Destination         [16]byte
-	SourcePort, DestinationPort uint16
-	Protocol                    uint8
-}
-
 const (
 	flowKindMask       = 0x03
 	flowHasDecision    = 0x04
@@ -126,8 +119,6 @@ const (
 	flowIsPaused      = 0x20
 	flowIsProvisional = 0x40
 	flowHasSiteEpoch  = 0x80
-
-	ipv4MappedPrefixLength = 12
 )
 
 // FlowUpdateWriter encodes update messages into a buffer that it reuses. The zero value is ready for Reset.
@@ -217,18 +208,6 @@ func appendFlowDecision(message []byte, decision FlowDecision) []byte {
 		message = appendFlowPath(message, decision.Second.Path)
 	}
 	return message
-}
-
-func appendFlowPath(message []byte, path mesh.Path) []byte {
-	message = binary.AppendUvarint(message, uint64(path.Relay))
-	return append(message, byte(path.Local<<6|path.Remote<<4|path.RelayIn<<2|path.RelayOut))
-}
-
-func readFlowPath(reader *Reader) mesh.Path {
-	relay := mesh.SiteID(readBoundedUvarint(reader, math.MaxUint32))
-	uplinks := mesh.UplinkIndex(reader.ReadUint8())
-	reader.failed = reader.failed || relay == 0 && uplinks&15 != 0 // A direct path has no uplinks of a relay.
-	return mesh.Path{Relay: relay, Local: uplinks >> 6, Remote: uplinks >> 4 & 3, RelayIn: uplinks >> 2 & 3, RelayOut: uplinks & 3}
 }
 
 func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
@@ -331,28 +310,6 @@ func readFlowDwell(reader *Reader) FlowDwell {
 		dwell.HasOffer, dwell.Offer = true, readFlowDecision(reader)
 	}
 	return dwell
-}
-
-func readFlowTuple(reader *Reader, isIPv4 bool) FlowTuple {
-	tuple := FlowTuple{Protocol: reader.ReadUint8(), SourcePort: reader.ReadUint16(), DestinationPort: reader.ReadUint16()}
-	start := 0
-	if isIPv4 {
-		mappedPrefix := netip.IPv4Unspecified().As16()
-		start, tuple.Source, tuple.Destination = ipv4MappedPrefixLength, mappedPrefix, mappedPrefix
-	}
-	copy(tuple.Source[start:], reader.ReadBytes(len(tuple.Source)-start))
-	copy(tuple.Destination[start:], reader.ReadBytes(len(tuple.Destination)-start))
-	return tuple
-}
-
-// readBoundedUvarint fails the reader if the value exceeds maximum.
-func readBoundedUvarint(reader *Reader, maximum uint64) uint64 {
-	value := reader.ReadUvarint()
-	if value > maximum {
-		reader.failed = true
-		return 0
-	}
-	return value
 }
 
 // FlowAck acknowledges one update message.

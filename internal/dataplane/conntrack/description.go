@@ -47,7 +47,11 @@ func (t *Table) ComputeCookie(key mesh.ConnectionKey) uint64 {
 // MoveConnection puts the connection with key into the group with route, unless it has one that leads to another site.
 func (t *Table) MoveConnection(key mesh.ConnectionKey, route *pathgroup.Route) {
 	t.visitConnection(&key, func(_ *shard, c *connection) {
-		if current := t.options.Groups.FindRoute(c.group); current == nil && c.remoteSite == route.Site() || current != nil && current.Site() == route.Site() {
+		site := c.remoteSite
+		if current := t.options.Groups.FindRoute(c.group); current != nil {
+			site = current.Site()
+		}
+		if site == route.Site() {
 			c.group = route.Handle
 		}
 	})

@@ -153,3 +153,18 @@ func TestMixedPairKeepsItsFlowsThroughFaults(t *testing.T) {
 		})
 	}
 }
+
+// Release 0.3 has a file for that connection. This release has only the cookie in its binding.
+func TestIdleConnectionToPreviousReleaseSurvivesAReboot(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	m := startMixedMesh(t, releasetest.BuildPrevious(t), func(m *testMesh) []*testSite { return []*testSite{m.client} })
+	m.denySource(serverPrefixes, m.client, m.server)
+	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
+	time.Sleep(65 * time.Second) // An idle binding and its group end after a minute.
+	_ = m.client.daemon.stopWithSignal(os.Kill)
+	m.startThisRelease(m.client, true)
+	if err := transferByte(server, client, 30*time.Second); err != nil {
+		t.Error(err)
+	}
+}
