@@ -129,7 +129,11 @@ func (a *Adapter) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, mess
 		return a.options.Transport.Send(now, path, urgency, a.flowWriter.Bytes())
 	}
 	p.path, p.urgency = path, max(p.urgency, urgency)
+	previousNumber := p.lastNumber
 	p.translateUpdate(now, header.Sequence, records)
+	// The table repeats an update when it has a reason to try again, or another path.
+	isRepetition := p.lastNumber == previousNumber
+	p.retryUpdates(now, func(update *sentUpdate) bool { return update.isToSilentSite || isRepetition && update.path != path })
 	p.transmitChanges(now)
 	return true
 }
@@ -164,6 +168,7 @@ func (p *peer) observeMessage(now mesh.Time, path mesh.Path, bootNonce uint32) {
 		p.HandlePeerRestart(now, p.site)
 	}
 	p.peerNonce, p.path = bootNonce, path
+	p.retryUpdates(now, func(update *sentUpdate) bool { return update.isToSilentSite })
 }
 
 // HandlePeerRestart sends all owned bindings to the new process of site, and returns those that the previous one owned.
@@ -179,9 +184,8 @@ func (a *Adapter) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 
 // HandlePeerReady repeats the updates in flight to site, which has become reachable.
 func (a *Adapter) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
-	if p := a.findPeer(now, site); p != nil && p.attempt > 0 {
-		p.expireUpdates(now, mesh.Never-1)
-		p.attempt = 0
+	if p := a.findPeer(now, site); p != nil {
+		p.retryUpdates(now, func(update *sentUpdate) bool { return update.isToSilentSite || p.attempt > 0 })
 		p.scheduleService(now)
 	}
 }
@@ -229,7 +233,7 @@ func (p *peer) scheduleService(now mesh.Time) { p.serviceTime, p.deadline = now,
 
 // serve must not be called from a method of the table.
 func (p *peer) serve(now mesh.Time) {
-	p.expireUpdates(now, now)
+	p.expireUpdates(now, func(update *sentUpdate) bool { return now >= update.deadline })
 	p.acknowledgeRequests(now)
 	p.transmitChanges(now)
 }

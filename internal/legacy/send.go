@@ -65,11 +65,13 @@ type change struct {
 func (c change) isAcknowledged() bool { return c.ackedNumber >= c.number }
 
 type sentUpdate struct {
-	sequence uint64
-	sendTime mesh.Time
-	deadline mesh.Time // mesh.Never once it has timed out
-	urgency  mesh.Urgency
-	changes  []change // in record order
+	sequence       uint64
+	sendTime       mesh.Time
+	deadline       mesh.Time // mesh.Never once it has timed out
+	urgency        mesh.Urgency
+	changes        []change // in record order
+	path           mesh.Path
+	isToSilentSite bool // it has the silentTimeout
 }
 
 type sendState struct {
@@ -122,11 +124,20 @@ func (p *peer) hasDelivered(number uint64) bool {
 	return len(p.changes) == 0 || p.changes[0].number > number
 }
 
-// expireUpdates queues the bindings of the updates whose deadline is not after limit.
-func (p *peer) expireUpdates(now, limit mesh.Time) {
+// retryUpdates makes the updates in flight that match time out, and the next attempt take peer.path.
+func (p *peer) retryUpdates(now mesh.Time, matches func(*sentUpdate) bool) {
+	previousAttempt := p.attempt
+	p.expireUpdates(now, func(update *sentUpdate) bool { return now.Sub(update.sendTime) >= urgentMargin && matches(update) })
+	if p.attempt != previousAttempt {
+		p.attempt = previousAttempt &^ 1
+	}
+}
+
+// expireUpdates queues the bindings of the updates in flight that match.
+func (p *peer) expireUpdates(now mesh.Time, matches func(*sentUpdate) bool) {
 	previousCount := p.inFlightCount
 	for index := range p.updates {
-		if update := &p.updates[index]; update.deadline <= limit {
+		if update := &p.updates[index]; update.deadline != mesh.Never && matches(update) {
 			update.deadline, p.urgency = mesh.Never, max(p.urgency, update.urgency)
 			p.inFlightCount--
 			for _, sent := range update.changes {
@@ -204,7 +215,7 @@ func (p *peer) sendUpdate(now mesh.Time) {
 	if path.Site != 0 {
 		p.options.Transport.Send(now, path, urgency, p.flowWriter.Bytes()) // A refusal counts as a loss.
 	}
-	update.deadline = now.Add(timeout)
+	update.deadline, update.path, update.isToSilentSite = now.Add(timeout), path, timeout == silentTimeout
 	p.updates = append(p.updates, update)
 	p.inFlightCount++
 }
