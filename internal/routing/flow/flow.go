@@ -1,11 +1,15 @@
 package flow
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/units"
 )
+
+var pathlessReasons = []mesh.Reason{mesh.ReasonPending, mesh.ReasonUnreachable, mesh.ReasonShed, mesh.ReasonDenied}
 
 // Flow is an owned or an inbound flow.
 type Flow struct {
@@ -102,6 +106,9 @@ func (f *Flow) fillInfo(info *Info) {
 		info.Policy, info.Service = group.Policy.ID, group.Destination.Service
 	}
 	info.Decision.Decision = mesh.Decision{Path: route.Paths.Primary, Second: route.Paths.Second, Reason: route.Reason}
+	if slices.Contains(pathlessReasons, route.Reason) { // Packets show no reason, and a remote site may send any.
+		info.Decision.Reason = mesh.ReasonBestEffort
+	}
 	info.Decision.Version, info.Decision.Provisional = f.version, route.IsProvisional
 }
 

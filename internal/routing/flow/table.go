@@ -99,7 +99,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	t.groups = pathgroup.NewTable(now, pathgroup.Options{
 		Site: options.Site, Config: t.config.Config, Random: options.Random, Prober: options.Selector, Sender: options.Sender,
 		Memory: options.Memory, HasLostState: options.HasLostState, MaxMembers: options.MaxFlows,
-		OnEvent: t.handleGroupEvent, IsServiceSite: t.isServiceSite, FindConnection: t.answerQuery,
+		OnEvent: t.handleGroupEvent, IsServiceSite: t.isServiceSite, IsForeignTuple: t.isForeignTuple, FindConnection: t.answerQuery,
 	})
 	return t
 }

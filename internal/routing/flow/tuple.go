@@ -29,3 +29,13 @@ func (k TupleKey) FiveTuple() policy.FiveTuple {
 	key := mesh.ConnectionKey(k)
 	return policy.FiveTuple{Source: key.LocalEndpoint(), Destination: key.RemoteEndpoint(), Protocol: policy.Protocol(k.Protocol)}
 }
+
+// isForeignTuple reports whether the remote address of key belongs to the mesh, but not to site.
+func (t *Table) isForeignTuple(site mesh.SiteID, key mesh.ConnectionKey) bool {
+	routes, address := t.options.GetRoutes(key.Segment), key.RemoteEndpoint().Addr()
+	if routes.OwnsAddress(site, address) {
+		return false
+	}
+	_, isRouted := routes.LookupDestination(address)
+	return isRouted
+}

@@ -11,15 +11,19 @@ import (
 // A site that restarts gets its groups back from their mirrors. After a reboot it adopts them under their labels, so the remote
 // site's packets find them, and a flow whose local host is silent has an owner again that can move it.
 
+// maxAdoptedGroups bounds the groups that one site can return to a process, because the selector reviews each.
+const maxAdoptedGroups = 16384
+
 // adoptGroup handles a wire.RecordReturn.
 func (t *Table) adoptGroup(now mesh.Time, record *wire.GroupRecord) {
 	group, state := t.groups[record.Label], &record.State
 	site := state.Paths.Primary.Site
 	switch {
-	case group == nil && len(t.getSiteState(site).groups) < siteShareFactor*(t.options.MaxGroups-len(t.groups)):
+	case group == nil && t.getSiteState(site).adoptedCount < min(maxAdoptedGroups, siteShareFactor*(t.options.MaxGroups-len(t.groups))):
 		// The last move may have been just now, so the dwell time starts again.
 		adopted := &Group{class: newClass(state, state.Paths.Second.Exists()), dwellEnd: mesh.Never, standbyEnd: now.Add(dwellTime), isAdopted: true}
 		t.createGroup(now, record.Label, adopted, state, mesh.Urgent)
+		t.getSiteState(site).adoptedCount++
 		t.adoptionDoubtEnd = now.Add(OrphanTimeout)
 		t.getSiteState(site).doubtEnd = t.adoptionDoubtEnd
 		adopted.usage.hasUsedStandby.Store(true)

@@ -120,7 +120,7 @@ func (t *Table) AddMember(now mesh.Time, group *Group, description Member, urgen
 	t.linkMember(member, group)
 	t.members.addMember(member)
 	t.saveMember(now, member, urgency)
-	t.outbox.preferPath(group.Paths.Primary)
+	t.outbox.suggestPath(group.Paths.Primary)
 	t.emitEvent(now, Event{Kind: EventJoined, Group: group, Member: member})
 	return member, nil
 }

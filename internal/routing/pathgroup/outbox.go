@@ -181,6 +181,13 @@ func (o *outbox) preferPath(path mesh.Path) {
 	p.preferredPath, p.avoidsPreferred, p.attempt = path, false, 0
 }
 
+// suggestPath is preferPath for a routine change, which does not end the long timeouts of a silent site.
+func (o *outbox) suggestPath(path mesh.Path) {
+	attempt := o.peers[path.Site].attempt
+	o.preferPath(path)
+	o.peers[path.Site].attempt = attempt
+}
+
 // recordArrival notes a message on path. After a restart or an outage, that may be the only path known to deliver.
 func (o *outbox) recordArrival(now mesh.Time, path mesh.Path) {
 	if p := o.peers[path.Site]; p != nil {

@@ -1,16 +1,23 @@
 package pathgroup
 
 import (
+	"time"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
+
+// minRestartInterval limits how often a site's updates alone can make the table visit and resend all that concerns it.
+const minRestartInterval = time.Second
 
 // siteState is what the table holds for one remote site.
 type siteState struct {
 	groups       []*Group // the owned groups that lead there, and its mirrors
 	inboundCount int
+	adoptedCount int // of the groups that it has ever returned to this process
 
-	processNonce uint64 // of the sequence numbers of its updates; 0 until the first
+	processNonce    uint64    // of the sequence numbers of its updates; 0 until the first
+	nextRestartTime mesh.Time // before which an update with another nonce is dropped
 	// removalSequence is the highest sequence number of an update that removed a mirror or a member. An older update
 	// creates neither, because it could revive what was removed. Its record is deferred, so no tombstones are needed.
 	removalSequence  uint64
@@ -46,7 +53,7 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	t.updateMirrors(now)
 	state := t.getSiteState(site)
 	state.processNonce, state.removalSequence, state.orphanExpiryTime = 0, 0, now.Add(OrphanTimeout)
-	state.orphanCount = state.inboundCount
+	state.orphanCount, state.nextRestartTime = state.inboundCount, now.Add(minRestartInterval)
 	for _, group := range state.groups {
 		if !group.IsOwned {
 			group.recordSequence = 0
@@ -109,6 +116,9 @@ func (t *Table) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage,
 func (t *Table) handleUpdate(now mesh.Time, path mesh.Path, update *wire.GroupMessage, records []wire.GroupRecord) {
 	state, nonce := t.getSiteState(path.Site), update.Sequence>>processNonceShift
 	if state.processNonce != 0 && state.processNonce != nonce {
+		if now < state.nextRestartTime {
+			return
+		}
 		t.HandlePeerRestart(now, path.Site)
 	}
 	state.processNonce = nonce
@@ -241,6 +251,9 @@ func (t *Table) addInboundMember(now mesh.Time, mirror *Group, sequence uint64, 
 	state := t.getSiteState(mirror.Site())
 	if state.inboundCount >= siteShareFactor*(t.options.MaxMembers-len(t.inboundMembers.byID)) {
 		return false
+	}
+	if !record.Key.IsZero() && t.options.IsForeignTuple != nil && t.options.IsForeignTuple(mirror.Site(), record.Key) {
+		record.Key = mesh.ConnectionKey{}
 	}
 	// A client opens its tuple again after a reboot, under another ID.
 	if orphan := t.inboundMembers.byTuple[record.Key]; orphan != nil && orphan.recordSequence == 0 && orphan.group.Site() == mirror.Site() {

@@ -69,6 +69,9 @@ type Options struct {
 	OnEvent func(Event)
 	// IsServiceSite reports whether site is one of those of a service, which may be an implicit one or 0.
 	IsServiceSite func(service mesh.ServiceID, site mesh.SiteID) bool
+	// IsForeignTuple is optional. It reports whether the remote address of key belongs to another site than the
+	// one that sent it, which could otherwise capture that site's traffic. Such a member has no tuple.
+	IsForeignTuple func(site mesh.SiteID, key mesh.ConnectionKey) bool
 	// FindConnection answers the query of site for a tuple that no member has. It returns the connection's group, or 0.
 	// It is nil without a built-in forwarder.
 	FindConnection func(now mesh.Time, site mesh.SiteID, key mesh.ConnectionKey) (wire.TupleAnswer, Handle)
@@ -149,7 +152,7 @@ func (t *Table) SetProvisional(isProvisional bool) {
 	}
 }
 
-// SetCatchingUp sets whether the configuration may be out of date, so that it may neither suspend nor resume a group (P2).
+// SetCatchingUp sets whether the configuration may be out of date, so that it may neither end, suspend nor resume a group (P2).
 // SetConfig must follow.
 func (t *Table) SetCatchingUp(isCatchingUp bool) { t.isCatchingUp = isCatchingUp }
 
@@ -157,7 +160,9 @@ func (t *Table) SetCatchingUp(isCatchingUp bool) { t.isCatchingUp = isCatchingUp
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 	t.options.Config = next
 	t.SuspendAllJoins()
-	t.updateMirrors(now)
+	if t.updateMirrors(now); t.isCatchingUp { // The groups may be newer than that version.
+		return
+	}
 	for _, group := range slices.Collect(t.reviews.listGroups()) {
 		if next.Site(group.Site()) == nil || next.Site(t.options.Site) == nil {
 			t.closeGroup(now, group, CauseSiteRevoked)
