@@ -40,6 +40,15 @@ func (s *lockingSelector) SelectControlPath(now mesh.Time, site mesh.SiteID, att
 	return s.shards.SelectControlPath(now, site, attempt)
 }
 
+func (s *lockingSelector) GetLastRoundTripTime(site mesh.SiteID) mesh.Time {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	if peer := s.prober.FindPeer(site); peer != nil {
+		return peer.LastRoundTripTime()
+	}
+	return 0
+}
+
 func (s *lockingSelector) AddGroup(now mesh.Time, group *flow.Group) {
 	s.shards.Lock()
 	defer s.shards.Unlock()

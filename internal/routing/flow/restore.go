@@ -3,7 +3,6 @@ package flow
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +19,10 @@ import (
 const (
 	// maxQueryTime bounds the wait for a site that has a live path, and still does not answer.
 	maxQueryTime = 30 * time.Second
+	// silenceMargin is taken off the wait for a silent site, so that the default failover delay leaves a new flow its decision within 3 s.
+	silenceMargin = 200 * time.Millisecond
+	// minAnswerTimeout replaces a shorter failover delay. It covers a handshake and a query.
+	minAnswerTimeout = time.Second
 	// holderTestTimeout is how long a flow waits for a round trip on the paths that a site holds it on. P5 calls that silence a failure.
 	holderTestTimeout = 1300 * time.Millisecond
 )
@@ -56,7 +59,7 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 		_ = t.groups.TestPaths(now, group) // confirmHolder needs the result.
 	}
 	for _, site := range sites {
-		mustWait = t.isSiteLive(now, site) || t.awaitsSilentSite(now, site, flow, decision) || mustWait
+		mustWait = t.awaitsSite(now, site, flow, decision) || mustWait
 	}
 	if mustWait {
 		return true
@@ -66,27 +69,34 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	return flow.pending.isQuerying
 }
 
-// awaitsSilentSite reports whether flow waits for a site of its service that has no live path.
-func (t *Table) awaitsSilentSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision mesh.Decision) bool {
-	if t.isCatchingUp { // Nothing searches for the site yet.
-		t.silenceTimes[site] = now
-	} else if t.silenceTimes[site] == 0 {
-		t.silenceTimes[site] = max(flow.decisionTime, now.Add(-mesh.MaxRoundTripAge))
+// awaitsSite reports whether flow waits for the answer of site: while that has a live path or, for a service, until it has been silent for the failover delay.
+func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision mesh.Decision) bool {
+	service := t.config.Service(flow.pending.key.class.Destination.Service)
+	if service == nil || decision.Reason == mesh.ReasonDefaultPath && !t.isSiteLive(now, decision.Path.Site) {
+		return t.isSiteLive(now, site)
 	}
-	service, silenceTime := t.config.Service(flow.pending.key.class.Destination.Service), t.silenceTimes[site]
-	isIsolated := decision.Reason == mesh.ReasonDefaultPath && !t.isSiteLive(now, decision.Path.Site)
-	if service == nil || isIsolated || now.Sub(silenceTime) >= service.FailoverDelay {
+	if t.firstQueryTimes[site] == 0 || t.isCatchingUp { // Nothing has searched for the site yet.
+		t.firstQueryTimes[site] = now
+	}
+	silenceTime := max(t.firstQueryTimes[site].Add(-silenceMargin), t.options.Selector.GetLastRoundTripTime(site))
+	if silenceTime < flow.decisionTime {
+		silenceTime = min(silenceTime, flow.decisionTime.Add(-silenceMargin))
+	}
+	delay := max(service.FailoverDelay, minAnswerTimeout)
+	if flow.pending.holder != nil { // The holder is nearly always the flow's site.
+		delay = min(delay, mesh.MaxFailoverTime)
+	}
+	if now.Sub(silenceTime) >= delay {
 		return false
 	}
-	t.searchSite(now, site, silenceTime)
-	return flow.pending.holder == nil || now.Sub(silenceTime) < mesh.MaxFailoverTime // The holder is nearly always the flow's site.
+	if !t.isSiteLive(now, site) {
+		t.searchSite(now, site, silenceTime.Add(silenceMargin))
+	}
+	return true
 }
 
 // handleAnswer takes the end of a query. group is nil unless a site has named one.
 func (t *Table) handleAnswer(now mesh.Time, answer *pathgroup.Answer, group *Group) {
-	if !answer.IsIncomplete && len(t.silenceTimes) > 0 {
-		maps.DeleteFunc(t.silenceTimes, func(site mesh.SiteID, _ mesh.Time) bool { return t.isSiteLive(now, site) })
-	}
 	switch flow := t.pending.byTuple[TupleKey(answer.Key)]; {
 	case flow == nil || !flow.pending.isQuerying:
 	case t.setHolder(now, flow, group) && !answer.IsIncomplete && (!answer.HasLostState || group.Destination.Service == 0):

@@ -36,6 +36,8 @@ type Selector interface {
 	PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision
 	// AddSecondPath returns a decision of PlaceFlow with the second path that the flow should have, if any.
 	AddSecondPath(now mesh.Time, decision mesh.Decision, flowPolicy *policy.Policy) mesh.Decision
+	// GetLastRoundTripTime returns the start of the last round trip on any path to site, or 0.
+	GetLastRoundTripTime(site mesh.SiteID) mesh.Time
 	// AddGroup reports an owned group that may have flows.
 	AddGroup(now mesh.Time, group *Group)
 	// RemoveGroup reports that group has no flows, or that one of its exported fields is about to change.
@@ -82,8 +84,8 @@ type Table struct {
 	services serviceAliases
 
 	denialScan denialScan
-	// silenceTimes holds since when each site that a query has waited for has had no live path.
-	silenceTimes map[mesh.SiteID]mesh.Time
+	// firstQueryTimes holds when a flow first waited for the answer of each site of a service.
+	firstQueryTimes map[mesh.SiteID]mesh.Time
 }
 
 // NewTable returns a table with the groups that options.Memory holds. Start must precede every other call but PathGroups.
@@ -94,7 +96,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	t := &Table{
 		options: options, config: options.GetRoutes(mesh.DefaultSegment), deadline: mesh.Never,
 		pending: newPendingFlows(), changes: changeQueue{budget: workLimit}, contacts: newContactState(now, options.Random),
-		leases: leaseState{clients: make(map[ClientID]bool)}, silenceTimes: make(map[mesh.SiteID]mesh.Time),
+		leases: leaseState{clients: make(map[ClientID]bool)}, firstQueryTimes: make(map[mesh.SiteID]mesh.Time),
 	}
 	t.groups = pathgroup.NewTable(now, pathgroup.Options{
 		Site: options.Site, Config: t.config.Config, Random: options.Random, Prober: options.Selector, Sender: options.Sender,
