@@ -23,6 +23,8 @@ const (
 	silenceMargin = 200 * time.Millisecond
 	// minAnswerTimeout replaces a shorter failover delay. It covers a handshake and a query.
 	minAnswerTimeout = time.Second
+	// siteSearchTime is the least wait after the gateway has caught up, because nothing searches for metered and relayed paths before.
+	siteSearchTime = 700 * time.Millisecond
 	// holderTestTimeout is how long a flow waits for a round trip on the paths that a site holds it on. P5 calls that silence a failure.
 	holderTestTimeout = 1300 * time.Millisecond
 )
@@ -75,7 +77,7 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 	if service == nil || decision.Reason == mesh.ReasonDefaultPath && !t.isSiteLive(now, decision.Path.Site) {
 		return t.isSiteLive(now, site)
 	}
-	if t.firstQueryTimes[site] == 0 || t.isCatchingUp { // Nothing has searched for the site yet.
+	if t.firstQueryTimes[site] == 0 {
 		t.firstQueryTimes[site] = now
 	}
 	silenceTime := max(t.firstQueryTimes[site].Add(-silenceMargin), t.options.Selector.GetLastRoundTripTime(site))
@@ -86,7 +88,7 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 	if flow.pending.holder != nil { // The holder is nearly always the flow's site.
 		delay = min(delay, mesh.MaxFailoverTime)
 	}
-	if now.Sub(silenceTime) >= delay {
+	if now.Sub(silenceTime) >= delay && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
 		return false
 	}
 	if !t.isSiteLive(now, site) {

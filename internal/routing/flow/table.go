@@ -73,6 +73,7 @@ type Table struct {
 	forwarder     Forwarder // nil without one
 	isProvisional bool
 	isCatchingUp  bool
+	catchUpTime   mesh.Time // when isCatchingUp last changed
 	deadline      mesh.Time
 
 	slots    slotArray
@@ -150,7 +151,7 @@ func (t *Table) SetProvisional(isProvisional bool) {
 // SetCatchingUp sets whether the configuration may be out of date, so that nothing may be decided (P2).
 func (t *Table) SetCatchingUp(now mesh.Time, isCatchingUp bool) {
 	if isCatchingUp != t.isCatchingUp {
-		t.isCatchingUp = isCatchingUp
+		t.isCatchingUp, t.catchUpTime = isCatchingUp, now
 		t.groups.SetCatchingUp(isCatchingUp)
 		t.SetConfig(now)
 	}
