@@ -283,7 +283,7 @@ func (t *Table) reviewConnection(packet *Packet, c *connection, second uint32, r
 	switch {
 	case c.isQuerying:
 		result.Request = RequestQuery
-	case rate > splitRate && result.Route != nil && result.Route.IsOwned:
+	case result.Route != nil && result.Route.IsOwned && (result.Route.ClaimSplit(rate) || rate > splitRate):
 		result.Request, result.Rate = RequestSplit, rate
 	}
 }

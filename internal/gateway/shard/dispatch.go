@@ -33,7 +33,7 @@ type Core interface {
 	HandleStall(endTime mesh.Time, duration time.Duration, cause StallCause)
 
 	MeasureLoad(path mesh.Path) flow.Load
-	// MeasureUplinkRate returns the summed rate of the flows on a local uplink.
+	// MeasureUplinkRate returns the rate of the flows on a local uplink in its fuller direction, scaled to its upload capacity.
 	MeasureUplinkRate(uplink mesh.UplinkIndex) units.Rate
 }
 

@@ -25,6 +25,7 @@ type Group struct {
 	members             []*Member
 	declaredRate        units.Rate // the sum over members
 	measuredRate        units.Rate
+	readings            rateReadings
 	activeFlowCount     int
 	load                UplinkLoad // its share of the table's sums
 	reviewTime          mesh.Time
@@ -38,6 +39,7 @@ type Group struct {
 	class                 Class
 	rateCap               units.Rate
 	dwellEnd              mesh.Time // mesh.Never until the remote site acknowledges the last move
+	hold                  hold
 	standbyEnd            mesh.Time // when a standby that has carried packets may be replaced
 	forbiddenTime         mesh.Time // since when the policy forbids the primary path, or 0
 	refreshTime           mesh.Time // when the record is sent again without a change
@@ -46,7 +48,7 @@ type Group struct {
 	isJoinable            bool      // the directory may give it to new flows
 	isAdopted             bool      // a remote site returned it, and it has not moved since
 	mayBeMove             bool      // see Placement
-	isSplit               bool      // it has one flow, though the count of a second can be 2
+	isSplit               bool      // it has one flow
 	parent                *Group    // see split.go
 	pendingMembers        []*Member // likewise
 }
@@ -221,7 +223,7 @@ func (t *Table) setRoute(group *Group, next *Route) (previous *Route) {
 func (t *Table) setRates(group *Group, declared, measured units.Rate) {
 	t.addLoad(group, -1)
 	group.declaredRate, group.measuredRate = declared, measured
-	group.load = UplinkLoad{Rate: group.Rate(), FlowCount: group.FlowCount()}
+	group.load = UplinkLoad{Rate: group.Rate(), DuplexRate: group.DuplexRate(), FlowCount: group.FlowCount()}
 	t.addLoad(group, 1)
 	if group.rateCap > 0 && group.Rate() >= group.rateCap {
 		group.rateCap = 0
@@ -293,7 +295,7 @@ func (t *Table) closeGroup(now mesh.Time, group *Group, cause Cause) {
 	for len(group.members) > 0 {
 		t.dropMember(now, group.members[len(group.members)-1], cause)
 	}
-	group.activeFlowCount = 0
+	group.activeFlowCount, group.readings = 0, rateReadings{}
 	t.setRates(group, 0, 0)
 	group.isClosed = true
 	t.getSiteState(group.Site()).removeGroup(group)

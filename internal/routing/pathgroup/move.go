@@ -39,6 +39,8 @@ type Decision struct {
 	Time    mesh.Time // from which MeasurementAge counts
 	// IsUrgent means that a failover's deadline leaves no time for another round trip, so P3 alone limits the age of the last one.
 	IsUrgent bool
+	// IsOptional means that the present path meets the SLA, and the flows only seek a lower cost or a higher rate.
+	IsOptional bool
 }
 
 // The reasons for which MoveGroup refuses a decision. A later call may succeed.
@@ -79,6 +81,9 @@ func (t *Table) MoveGroup(now mesh.Time, group *Group, decision Decision) error 
 	}
 	if group.Paths.IsChangedBy(next) {
 		group.dwellEnd = mesh.Never
+	}
+	if next.Primary != group.Paths.Primary {
+		group.hold.recordMove(now, &decision, group.PeakRate())
 	}
 	t.commitDecision(now, group, changed, EventChanged)
 	t.reviewSuspension(now, group)

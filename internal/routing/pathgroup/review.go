@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -70,10 +71,19 @@ func (t *Table) reviewGroups(now mesh.Time) {
 }
 
 func (t *Table) measureGroup(now mesh.Time, group *Group) {
-	byteCount, seconds := max(group.usage.sentBytes.Swap(0), group.usage.receivedBytes.Swap(0)), now.Sub(group.reviewTime).Seconds()
+	seconds := now.Sub(group.reviewTime).Seconds()
+	takeRate := func(byteCount *atomic.Uint64) units.Rate {
+		return units.Rate(math.Ceil(8 * float64(byteCount.Swap(0)) / seconds))
+	}
+	rate := DuplexRate{Sent: takeRate(&group.usage.sentBytes), Received: takeRate(&group.usage.receivedBytes)}
+	group.readings.addReading(rate)
+	group.hold.recordRate(now, group.PeakRate())
 	group.activeFlowCount = int(math.Round(float64(group.usage.flowCount.Swap(0)) / seconds))
-	t.setRates(group, group.declaredRate, units.Rate(8*float64(byteCount)/seconds))
-	if byteCount > 0 {
+	if group.isSplit {
+		group.activeFlowCount = min(group.activeFlowCount, 1)
+	}
+	t.setRates(group, group.declaredRate, rate.Max())
+	if rate.Max() > 0 {
 		group.activityTime = now
 	}
 }

@@ -30,6 +30,7 @@ type Route struct {
 // usage holds the data plane's counts since the last review. All routes of one group share it.
 type usage struct {
 	sentBytes, receivedBytes atomic.Uint64
+	splitRate                atomic.Int64 // see Group.RequestSplit
 	flowCount                atomic.Uint32
 	hasUsedStandby           atomic.Bool
 }

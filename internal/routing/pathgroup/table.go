@@ -220,6 +220,7 @@ func (t *Table) ListSiteGroups(site mesh.SiteID) []*Group {
 // UplinkLoad sums the owned groups and the mirrors on a local uplink.
 type UplinkLoad struct {
 	Rate, CopyRate units.Rate
+	DuplexRate     DuplexRate // Rate sums the busier direction of each group
 	FlowCount      int
 }
 
@@ -234,8 +235,8 @@ func (t *Table) GetUplinkLoad(uplink mesh.UplinkIndex) UplinkLoad { return t.loa
 // addLoad adds the load of group to the sums, or subtracts it if sign is -1.
 func (t *Table) addLoad(group *Group, sign int) {
 	rate, flowCount := units.Rate(sign)*group.load.Rate, sign*group.load.FlowCount
-	t.loads[group.Paths.Primary.Local].Rate += rate
-	t.loads[group.Paths.Primary.Local].FlowCount += flowCount
+	load := &t.loads[group.Paths.Primary.Local]
+	load.Rate, load.FlowCount, load.DuplexRate = load.Rate+rate, load.FlowCount+flowCount, load.DuplexRate.Add(group.load.DuplexRate, sign)
 	if group.Paths.Second.IsActive() {
 		t.loads[group.Paths.Second.Path.Local].CopyRate += rate
 	}

@@ -48,7 +48,8 @@ type Options struct {
 	Sender Sender
 	// HasLineFault reports whether a local uplink loses packets although its load is far below its capacity.
 	HasLineFault func(now mesh.Time, uplink mesh.UplinkIndex) bool
-	// OnSaturation is called for each report of a queue that the gateway sends or receives, and while a limit throttles a transfer.
+	// OnSaturation is called for each report of a queue that the gateway sends or receives, for each of a known policer that it sends,
+	// and while a limit throttles a transfer for either.
 	OnSaturation func(now mesh.Time, path mesh.Path)
 }
 
@@ -262,7 +263,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 		report.YieldRanks = c.rankClasses(&c.inboundLoads, state)
 		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
 		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)
-		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget)
+		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget || report.Loss > 0 && now < state.detector.episode.policerEndTime)
 	}
 	if state.detector.isCongested(now) || state.detector.mayBePoliced(now) || state.detector.queueDelay > onsetDelay {
 		c.congestionTime = now
@@ -310,7 +311,7 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 	}
 	c.congestionTime = now
 	demand := state.getDemand()
-	c.announceSaturation(now, state.path, limiter.isThrottling(&demand))
+	c.announceSaturation(now, state.path, limiter.isThrottling(&demand) && limiter.yieldingShare.isLinkFull)
 	load := &demand
 	if len(state.groups) > 0 {
 		load = &state.groups[len(state.groups)-1].outboundLoad

@@ -124,6 +124,8 @@ type yieldingShare struct {
 	startTime, updateTime mesh.Time
 	// persistenceTime is since when the congestion has harmed every priority without draining.
 	persistenceTime mesh.Time
+	// isLinkFull is false while all signals since startTime may be random loss.
+	isLinkFull bool
 }
 
 func (s *yieldingShare) update(now mesh.Time, elapsedTime time.Duration, congestion signal) {
@@ -132,7 +134,7 @@ func (s *yieldingShare) update(now mesh.Time, elapsedTime time.Duration, congest
 	}
 	quietDuration, previous := now.Sub(s.updateTime), s.getValue(now)
 	if s.updateTime == 0 || quietDuration >= releaseDelay {
-		s.startTime = now
+		s.startTime, s.isLinkFull = now, false
 	}
 	s.value = max(previous, min(minYieldingShare+overloadFactor*(max(congestion.growth, 0)+congestion.loss), maxInitialShare))
 	s.updateTime = now
@@ -144,6 +146,7 @@ func (s *yieldingShare) update(now mesh.Time, elapsedTime time.Duration, congest
 	if congestion.loss > 0 && congestion.queueDelay <= lowestDelayTarget && now.Sub(s.startTime) < lossResponseTimeout {
 		return
 	}
+	s.isLinkFull = true
 	if feedbackDelay := minFeedbackDelay + 2*congestion.queueDelay; now.Sub(s.persistenceTime) > feedbackDelay {
 		s.value = min(s.value+elapsedTime.Seconds()/feedbackDelay.Seconds(), maxYieldingShare)
 	}

@@ -30,7 +30,7 @@ func (r *delayRise) addPeriod(latest period, packetRate float64, previousDelay, 
 		return false
 	}
 	r.periodCount, r.duration, r.packetCount = r.periodCount+1, r.duration+latest.duration, r.packetCount+latest.packetCount
-	r.lossCount.add(latest.lossCount)
+	r.add(latest.lossCount)
 	if (queueDelay - previousDelay).Abs() > noise {
 		r.growthDuration = r.duration
 		return false

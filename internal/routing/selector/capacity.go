@@ -2,6 +2,7 @@ package selector
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -18,51 +19,146 @@ const (
 	minSpareGain = 1.25
 	// maxOwnQueueBreach is the time in which rate control drains a queue, plus the window in which its samples expire.
 	maxOwnQueueBreach = 5*time.Second + estimator.WindowDuration
+
+	// A path is saturated for saturationTimeout after a sign of it, which outlasts the pause between two tests of a link's rate.
+	saturationTimeout = 7 * time.Second
+	// Its rate is its capacity once the signs span minSaturationDuration. One burst, such as a slow start, spans less.
+	minSaturationDuration = 500 * time.Millisecond
+	// Flows may be transfers if they have MinTransferRate, and one in maxTransferCount of their path's rate.
+	MinTransferRate  = 64 * units.Kbit
+	maxTransferCount = 32
+	// spreadInterval separates the moves of transfers off one path, so that each sees the rate that the previous one has reached.
+	spreadInterval = 2500 * time.Millisecond
+	// minLossPacketCount packets show a loss of 2% in 99 of 100 cases.
+	minLossPacketCount = 240
+	// tcpWindowBits over the root of the loss is what one TCP connection sends in a round trip (Mathis et al., 1997).
+	tcpWindowBits = 1.22 * 8 * 1332
 )
+
+// Load compares the flows on a path with its capacity, in the directions in which one group mainly sends.
+type Load struct {
+	// Capacity is the lower of those that the inventory states for its two ends, or 0. SpareCapacity is less the known flows.
+	Capacity, SpareCapacity units.Rate
+	// Rate is that of the known flows on the path itself. Like SpareCapacity, it is set only if Group.FastestRate is.
+	Rate units.Rate
+	// IsRemoteNarrower is true if Capacity is that of the remote uplink alone.
+	IsRemoteNarrower bool
+	// SaturationTime is when the data of the path last built a queue, or met a policer. It may be 0.
+	SaturationTime mesh.Time
+	// PacketCount is the number of the path's own packets within the window, of which LostCount were lost.
+	PacketCount, LostCount float64
+}
+
+// IsSaturated reports whether the flows on the path have lately reached a bottleneck.
+func (l *Load) IsSaturated(now mesh.Time) bool {
+	return l.SaturationTime != 0 && now.Sub(l.SaturationTime) < saturationTimeout
+}
 
 // IsFull reports whether rate fills path.
 func IsFull(path *PathState, rate units.Rate) bool {
 	return path.Capacity > 0 && float64(rate) >= fullLoadShare*float64(path.Capacity)
 }
 
-// wouldFill reports whether one more flow of g could fill target, so that planWiderPath would move another back.
+// wouldFill reports whether the flows of g could fill target, so that they would lose rate or planWiderPath would move one back.
 func (g *Group) wouldFill(target *PathState) bool {
-	return g.FastestRate > 0 && !g.getCurrent().isFallback() && IsFull(target, target.Rate+g.FastestRate)
+	return g.FastestRate > 0 && !g.getCurrent().isFallback() && IsFull(target, target.Rate+g.Rate)
+}
+
+// mayBeTransfers reports whether the flows of g are large enough to fill their path. A measured rate is 0 in their first second.
+func (g *Group) mayBeTransfers() bool {
+	return g.IsRateMeasured && (g.Rate == 0 || g.Rate >= max(MinTransferRate, g.PathRate/maxTransferCount))
 }
 
 // mayHaveCaused reports whether the flows of g may be the cause to leave their path, and so would take it along.
 // The true capacity can be far below the stated one, but rate control drains such a queue well within a window.
 func (g *Group) mayHaveCaused(now mesh.Time, cause mesh.Reason) bool {
+	current := g.getCurrent()
+	// Transfers find a link's rate by its queue and its loss. planWiderPath moves them one by one.
+	if g.mayBeTransfers() && current.IsSaturated(now) && !current.isFallback() && current.getPreference(g.Policy) == 0 {
+		isOwnBreach := cause == mesh.ReasonSLABreach && (g.Rate == 0 || IsFull(current, g.PathRate))
+		if cause == noCause || cause == mesh.ReasonCongestion || isOwnBreach {
+			return true
+		}
+	}
 	if !g.IsGreedy || cause != mesh.ReasonSLABreach {
 		return g.IsGreedy && cause == mesh.ReasonCongestion
 	}
-	current := g.getCurrent()
 	isDelayed := !meetsDelayLimits(&g.Policy.SLA, &current.Estimate.Mean)
 	return IsFull(current, g.PathRate) || MayCongest(current) || isDelayed && now.Sub(cmp.Or(g.BreachTime, now)) < maxOwnQueueBreach
 }
 
-// planWiderPath moves the fastest flow of a full path to the unmetered tunnel with the most spare capacity.
+// watchSaturation updates Timers.SaturationTime.
+func (g *Group) watchSaturation(now mesh.Time) {
+	switch current := g.getCurrent(); {
+	case current.Capacity == 0: // This group does not describe the load.
+	case current.IsSaturated(now):
+		g.SaturationTime = cmp.Or(g.SaturationTime, current.SaturationTime)
+	default:
+		g.SaturationTime = 0
+	}
+}
+
+// isAtBottleneck reports whether the rate of the flows of g is all that their path delivers, whatever the inventory states.
+func (g *Group) isAtBottleneck() bool {
+	return g.mayBeTransfers() && g.SaturationTime != 0 && g.getCurrent().SaturationTime.Sub(g.SaturationTime) >= minSaturationDuration
+}
+
+// needsWiderPath reports whether it is the turn of g to call planWiderPath.
+func (g *Group) needsWiderPath(now mesh.Time) bool {
+	isDue := g.IsReviewDue && (!g.IsRateMeasured || g.mayBeTransfers() && now.Sub(g.SpreadTime) >= spreadInterval) || g.isLeaving()
+	return isDue && !g.IsHeld && g.FastestRate > 0 && (IsFull(g.getCurrent(), g.PathRate) || g.isAtBottleneck())
+}
+
+// planWiderPath moves the fastest flow of a full path to the unmetered tunnel that promises it the highest rate.
 func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 	current, minRate := p.Evaluate(group.getCurrent(), group.Policy), units.Rate(minRateGain*float64(group.FastestRate))
-	if !current.isFallback() {
+	if !current.isFallback() && !group.isAtBottleneck() {
 		minRate = max(minRate, current.SpareCapacity+units.Rate(minSpareGain*float64(group.FastestRate)))
 	}
 	var widest *PathState
 	for index := range group.listAlternatives() {
 		path := &group.listAlternatives()[index]
-		candidate := p.Evaluate(path, group.Policy)
-		if path.SpareCapacity > minRate && path.Liveness <= LivenessUp && !path.isFallback() && path.IsPermittedBy(group.Policy) &&
+		candidate, rate := p.Evaluate(path, group.Policy), group.predictRate(now, path)
+		if rate > minRate && path.Liveness <= LivenessUp && !path.isFallback() && path.IsPermittedBy(group.Policy) &&
 			candidate.Tier == TierGood && candidate.Preference <= current.getPreference(group.Policy) {
-			widest, minRate = path, path.SpareCapacity
+			widest, minRate = path, rate
 		}
 	}
 	switch {
 	case widest == nil:
+	case group.IsRateMeasured && group.HasMoved && widest.PacketCount < minLossPacketCount: // It may be the lossy line that they have left.
+		plan.Boosts, plan.BoostDuration = append(plan.Boosts, widest), 2*ReviewInterval
 	case widest.IsReady(now):
 		p.candidates = append(p.candidates[:0], p.Evaluate(widest, group.Policy))
 		plan.Reason, plan.Targets, plan.OldestTime = mesh.ReasonCongestion, p.candidates, widest.Estimate.OldestTime
-		plan.Share, plan.MovesFastestFlow = 1, true
+		plan.Share, plan.MovesFastestFlow, plan.IsOptional = 1, true, true
+		if group.IsRateMeasured && group.FlowCount <= 1 { // Otherwise the flow only gets a group of its own.
+			group.SpreadTime = now
+		}
 	default:
 		plan.Tests = append(plan.Tests, widest)
 	}
+}
+
+// predictRate returns the rate that one more transfer of g could reach on target.
+func (g *Group) predictRate(now mesh.Time, target *PathState) units.Rate {
+	switch {
+	case !g.IsRateMeasured:
+		return target.SpareCapacity
+	case target.IsSaturated(now), g.isAtBottleneck() && g.mayShareBottleneck(target):
+		return 0
+	case target.LostCount == 0:
+		return target.SpareCapacity
+	}
+	roundTripSeconds := max(target.Estimate.Mean.LatencyMs, 1) / 1000
+	return min(target.SpareCapacity, units.Rate(tcpWindowBits/math.Sqrt(target.LostCount/target.PacketCount)/roundTripSeconds))
+}
+
+// mayShareBottleneck reports whether target has the uplink of the present path that is likeliest to be its bottleneck.
+func (g *Group) mayShareBottleneck(target *PathState) bool {
+	current := g.getCurrent()
+	if current.IsRemoteNarrower {
+		return target.Path.Remote == current.Path.Remote
+	}
+	return target.Path.Local == current.Path.Local
 }

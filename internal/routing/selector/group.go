@@ -25,11 +25,18 @@ type Group struct {
 	MayHaveSecondPath bool
 	// PathRate is the summed rate of all owned flows on the present path.
 	PathRate units.Rate
-	// FastestRate is that of the fastest flow outside its dwell time if the flows are not critical, and IsFull or IsReviewDue. Otherwise it is 0.
+	// Rate and FlowCount are those of the flows. Like the next three fields, they are set only if the flows are not critical and may move.
+	Rate      units.Rate
+	FlowCount int
+	// IsRateMeasured is true if the rates are what the path has lately delivered, and false if they are what clients have declared.
+	IsRateMeasured bool
+	// FastestRate is the declared rate of the fastest flow, or the measured mean, if IsFull or IsReviewDue. Otherwise it is 0.
 	FastestRate units.Rate
 	// IsGreedy is true if the flows are not critical and fill their path by themselves. They
 	// would take their queue with them, to the path that critical flows have escaped to.
 	IsGreedy bool
+	// HasMoved is true if the flows have had another path. IsHeld is true while they make no optional move, which outlasts the dwell time.
+	HasMoved, IsHeld bool
 	// IsLocalLoadLight is true if the flows on the present local uplink would hardly load the other local uplinks.
 	IsLocalLoadLight bool
 	// IsLocalUplinkSilent is true if nothing answers on that uplink.
@@ -81,6 +88,8 @@ type Timers struct {
 	ExitTime mesh.Time
 	// BlockedTime is since when the policy has forbidden the path, and no other to its site has been ready.
 	BlockedTime mesh.Time
+	// SaturationTime is the first of the present series of Load.SaturationTime, and SpreadTime when a transfer lately left for a wider path.
+	SaturationTime, SpreadTime mesh.Time
 	Outage
 }
 
@@ -92,6 +101,12 @@ type Outage struct {
 	ReachableTime   mesh.Time     // until when another path to the site may have delivered
 	RetestTime      mesh.Time     // when a plan last had RetestsSite
 	StallDuration   time.Duration // PathState.StallDuration at StartTime
+}
+
+// hasFaultTimer reports whether any timer runs that a healthy path lacks.
+func (t Timers) hasFaultTimer() bool {
+	t.SaturationTime, t.SpreadTime = 0, 0
+	return t != Timers{}
 }
 
 func (g *Group) getCurrent() *PathState        { return &g.Paths[0] }

@@ -46,7 +46,7 @@ func (p *Planner) Review(now mesh.Time, group *Group) *Plan {
 func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 	current := p.Evaluate(group.getCurrent(), group.Policy)
 	cause := p.findCause(&current, group)
-	if cause == noCause && !group.IsReviewDue || group.mayHaveCaused(now, cause) {
+	if cause == noCause && (!group.IsReviewDue || group.IsHeld) || group.mayHaveCaused(now, cause) {
 		return
 	}
 	if p.strategy != StrategyDefault {
@@ -73,7 +73,7 @@ func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 	case cause == mesh.ReasonCongestion:
 		p.planYield(group, plan)
 	case group.IsReviewDue && p.isWorthDrifting(&current, best, group.Policy, cause):
-		plan.Reason, plan.Share = mesh.ReasonLowerCost, computeDriftShare(&current, group.Policy, cause)
+		plan.Reason, plan.Share, plan.IsOptional = mesh.ReasonLowerCost, computeDriftShare(&current, group.Policy, cause), cause == noCause
 	}
 }
 

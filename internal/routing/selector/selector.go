@@ -18,7 +18,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/grant"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 // Liveness is whether a path delivers.
@@ -46,10 +45,8 @@ type PathState struct {
 	CopyState    mesh.CopyState     // the stricter of those of its two ends
 	Trunks       [2]estimator.Trunk // at the two ends of its first leg
 
-	// Capacity is the lower of those that the inventory states for its two ends, or 0. SpareCapacity is less the known flows.
-	Capacity, SpareCapacity units.Rate
-	// Rate is that of the known flows on the path itself. Like SpareCapacity, it is set only if Group.FastestRate is.
-	Rate units.Rate
+	// Load is set only for a group that is not critical and may move, and for its alternatives only if Group.FastestRate is.
+	Load
 
 	IsTesting      bool // a request is unanswered
 	IsOverdue      bool // for longer than Timeout
@@ -129,6 +126,8 @@ type Plan struct {
 	Demand Demand
 	// MovesFastestFlow restricts the plan to the flow of Group.FastestRate.
 	MovesFastestFlow bool
+	// IsOptional means that the present path has no fault, and the flows only seek a lower cost or a higher rate.
+	IsOptional bool
 	// IsForced moves flows into a congested target too.
 	IsForced bool
 	// OverridesDwell also moves the flows within their dwell time.

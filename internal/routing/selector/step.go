@@ -5,6 +5,7 @@ import "pathmesh.example/pathmesh/internal/mesh"
 // Step decides all that the flows of group do next, and returns their path's new timers. DrawMove turns the plan into decisions.
 func (p *Planner) Step(now mesh.Time, group Group) (Timers, *Plan) {
 	plan, liveness := p.startPlan(), group.getCurrent().Liveness
+	group.watchSaturation(now)
 	if liveness == LivenessUp {
 		group.Outage = Outage{}
 	} else {
@@ -34,7 +35,7 @@ func (p *Planner) Step(now mesh.Time, group Group) (Timers, *Plan) {
 // IsSettled reports whether Step would do nothing. It needs only the paths that the flows of group have.
 func (p *Planner) IsSettled(now mesh.Time, group *Group) bool {
 	current := group.getCurrent()
-	if group.IsReviewDue || group.Timers != (Timers{}) || group.Offer.Path.Site != 0 || group.Service != nil && group.Service.IsWithdrawn ||
+	if group.IsReviewDue || group.hasFaultTimer() || group.Offer.Path.Site != 0 || group.Service != nil && group.Service.IsWithdrawn ||
 		current.Liveness != LivenessUp || isCongested(current, group.Policy) || group.MayHaveSecondPath && IsAtRisk(current, group.Policy) {
 		return false
 	}
@@ -65,7 +66,7 @@ func (p *Planner) planDeparture(now mesh.Time, group *Group, plan *Plan) {
 		}
 	}
 	defer func(search Search) { plan.Search = max(plan.Search, search) }(plan.Search)
-	if group.FastestRate > 0 && IsFull(group.getCurrent(), group.PathRate) && (group.IsReviewDue || group.isLeaving()) && p.strategy == StrategyDefault {
+	if p.strategy == StrategyDefault && group.needsWiderPath(now) {
 		if p.planWiderPath(now, group, plan); plan.MovesFastestFlow {
 			return
 		}

@@ -44,8 +44,7 @@ func (s *Steering) moveGroup(now mesh.Time, plan *selector.Plan, group *flow.Gro
 	case plan.IsTentative || plan.IsUrgent:
 	case plan.MovesFastestFlow && s.isOtherGroupLeaving(group): // The path may no longer be full afterwards.
 		return false
-	case plan.MovesFastestFlow && group.CountMembers() > 1: // A later review moves its new group.
-		s.table.PathGroups().SplitMember(now, findFastestMember(group))
+	case plan.MovesFastestFlow && s.splitFastestFlow(now, group):
 		return false
 	case group.IsDwelling(now) && !plan.OverridesDwell || plan.Share < 1 && !s.isInShare(plan, group):
 		return false

@@ -5,7 +5,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -44,6 +43,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	if !described.Policy.IsCritical() && described.HasMovableFlow && u.monitor != nil {
 		s.describeCapacities(now, group, described)
 	}
+	described.HasMoved, described.IsHeld = group.HasMoved(), group.IsHeld(now)
 	described.IsLocalLoadLight = s.isLoadLight(u.path.Local)
 	if u.monitor != nil {
 		described.IsLocalUplinkSilent = s.prober.GetGroupStatus(u.monitor).IsLocalSilent
@@ -83,44 +83,6 @@ func (s *Steering) monitorSecondPaths(first *selector.PathState, flowPolicy *pol
 			s.prober.MonitorPath(tunnel)
 		}
 	}
-}
-
-// describeCapacities sets how the flows of group, which are not critical, compare with the capacities of their paths.
-func (s *Steering) describeCapacities(now mesh.Time, group *flow.Group, described *selector.Group) {
-	local, remote, current := s.prober.Site().Uplinks, s.config.Site(group.Path.Site).Uplinks, &described.Paths[0]
-	current.Capacity = min(local[group.Path.Local].Capacity, remote[group.Path.Remote].Capacity)
-	described.IsGreedy = current.Capacity > 0 && group.Rate()/units.Rate(max(group.FlowCount(), 1)) > units.Rate(estimator.LightLoadShare*float64(current.Capacity))
-	if !selector.IsFull(current, described.PathRate) && (!described.IsReviewDue || group.Rate() == 0) {
-		return
-	}
-	if described.FastestRate = group.Rate(); group.CountMembers() > 1 { // The forwarder's fast flows split off by themselves.
-		described.FastestRate = findFastestMember(group).Rate
-	}
-	var remoteRates [mesh.MaxUplinks]units.Rate
-	for index := range described.Paths {
-		state := &described.Paths[index]
-		for _, rate := range s.table.MeasureLoad(state.Path).Rates {
-			state.Rate += rate
-		}
-		remoteRates[state.Path.Remote] += state.Rate
-	}
-	for index := range described.Paths {
-		if path := described.Paths[index].Path; s.config.HasPath(s.prober.Site().ID, path) {
-			described.Paths[index].Capacity = min(local[path.Local].Capacity, remote[path.Remote].Capacity)
-			described.Paths[index].SpareCapacity = min(
-				local[path.Local].Capacity-s.table.UplinkRate(path.Local), remote[path.Remote].Capacity-remoteRates[path.Remote])
-		}
-	}
-}
-
-// findFastestMember returns the member of group with the highest rate.
-func findFastestMember(group *flow.Group) (fastest *pathgroup.Member) {
-	for member := range group.Members() {
-		if fastest == nil || member.Rate > fastest.Rate {
-			fastest = member
-		}
-	}
-	return fastest
 }
 
 // isLoadLight reports whether the flows on a local uplink would be a light load for every other unmetered one.

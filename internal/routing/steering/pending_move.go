@@ -55,7 +55,7 @@ func (s *Steering) isOtherGroupLeaving(group *flow.Group) bool {
 // requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
 func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.Decision, plan *selector.Plan) {
 	next := pendingMove{group: group, isTentative: plan.IsTentative}
-	next.Decision = pathgroup.Decision{Decision: decision, Version: s.config.Version, Time: now, IsUrgent: plan.IsUrgent}
+	next.Decision = pathgroup.Decision{Decision: decision, Version: s.config.Version, Time: now, IsUrgent: plan.IsUrgent, IsOptional: plan.IsOptional}
 	if next.isTentative && decision.Path.Site == group.Path.Site {
 		s.probeAddedPaths(now, &next)
 	} else if next.isTentative || !s.tryMove(now, &next) {

@@ -1,0 +1,11 @@
+package probe
+
+import "pathmesh.example/pathmesh/internal/mesh"
+
+// SaturationTime returns the time of the latest RecordSaturation, or a time that is nearly mesh.MaxMeasurementAge ago, or 0.
+func (m *Monitor) SaturationTime() mesh.Time {
+	if m.data == nil || m.data.saturationEndTime == 0 {
+		return 0
+	}
+	return m.data.saturationEndTime.Add(-saturationLifetime)
+}
