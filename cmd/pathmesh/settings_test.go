@@ -130,6 +130,9 @@ func TestSettingsChangeWithoutARestart(t *testing.T) {
 	}
 	hub.waitForSetting("tick_interval", "20ms", "mesh")
 	branch.runCommand("status", 0, `tick_interval +40ms +file, which overrides mesh\n`)
+	daemontest.WaitUntil(t, "the fleet names the site that overrides the edit", func() bool {
+		return regexp.MustCompile(`tick_interval +1 +site-6\n`).MatchString(hub.runCommand("fleet", 0, ""))
+	})
 
 	// A port in use leaves the gateway running, and it takes the port once that is free.
 	server, occupant := listenOnUplink(t, hub), listenOnUplink(t, hub)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -105,6 +106,16 @@ func (o fleetOutput) writeFleet(fleet *pathmeshv1.GetFleetResponse) {
 		func(site *pathmeshv1.MeteredSite) []string {
 			return []string{site.Site, site.Region, formatCount(site.FlowCount), formatRoundedRate(site.FlowRateBps)}
 		})
+	if len(fleet.UnappliedSettings) > 0 {
+		writeFleetTable(o, "Settings that some sites override or cannot use", fleet.UnappliedSettings, []string{"SETTING", "COUNT", "SITES"},
+			func(setting *pathmeshv1.UnappliedSetting) []string {
+				names := formatNameList(setting.Sites)
+				if o.showsAll {
+					names = strings.Join(setting.Sites, ", ")
+				}
+				return []string{setting.Name, strconv.Itoa(len(setting.Sites)), names}
+			})
+	}
 	o.writeSoftware(fleet.Software)
 }
 

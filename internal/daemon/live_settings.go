@@ -37,6 +37,8 @@ type liveSettings struct {
 	effective     atomic.Pointer[settings.Settings]
 	subscribers   []func(next *settings.Settings)
 
+	hasNewState atomic.Bool // values or errors have changed since the core last read them
+
 	mutex  sync.Mutex
 	values []settings.Value
 	errors map[string]error // why a setting is not in effect, by its name
@@ -79,6 +81,9 @@ func (d *daemon) followSettings(reloadSignals <-chan os.Signal) error {
 	l.readScopes(d.site)
 	l.merge()
 	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
+		if l.hasNewState.Load() && l.hasNewState.Swap(false) {
+			g.Queries().SetUnappliedSettings(l.listUnappliedNames())
+		}
 		if !g.Config().SharesInventory(l.config.Load()) {
 			l.config.Store(g.Config())
 			wakeup.Send(l.configChanges)
@@ -148,6 +153,7 @@ func (l *liveSettings) merge() {
 	l.mutex.Lock()
 	previous := l.values
 	l.values = values
+	l.hasNewState.Store(true)
 	l.mutex.Unlock()
 	l.logChanges(previous, values)
 }
@@ -173,11 +179,22 @@ func (l *liveSettings) setError(name string, err error) {
 		l.logger.Error("setting not applied", "setting", name, "error", err)
 	}
 	l.errors[name] = err
+	l.hasNewState.Store(true)
 }
 
 // isCentral reports whether the inventory gives the setting called name its value.
 func (l *liveSettings) isCentral(name string) bool {
 	return slices.ContainsFunc(l.ListSettings(), func(setting apiserver.Setting) bool { return setting.Name == name && setting.IsCentral() })
+}
+
+// listUnappliedNames returns the settings for which the inventory has a value that is not in effect.
+func (l *liveSettings) listUnappliedNames() (names []string) {
+	for _, setting := range l.ListSettings() {
+		if setting.MaskedSource != "" || setting.IsCentral() && setting.Err != nil {
+			names = append(names, setting.Name)
+		}
+	}
+	return names
 }
 
 // ListSettings implements apiserver.Settings.

@@ -11,7 +11,7 @@ import (
 )
 
 func runPing(network *gatewaytest.Mesh, source *gatewaytest.Node, target *config.Site) []gateway.PingResult {
-	ping := source.Gateway.NewPing(network.Now, target)
+	ping := source.NewPing(network.Now, target)
 	for range 3 * time.Second / gateway.PingInterval {
 		ping.SendRequests(network.Now)
 		network.RunFor(gateway.PingInterval)
@@ -47,7 +47,7 @@ func TestPingShowsWhichPathsAnswer(t *testing.T) {
 		}
 	}
 	network.RunFor(3 * time.Minute)
-	if paths := source.Gateway.ListPaths(network.Now, targetSite); len(paths) > 0 {
+	if paths := source.ListPaths(network.Now, targetSite); len(paths) > 0 {
 		t.Errorf("%d paths are still monitored after the ping, expected none", len(paths))
 	}
 }

@@ -61,6 +61,8 @@ type fleetState struct {
 
 	report     []byte // the latest of the local site
 	reportTime mesh.Time
+
+	unappliedSettings []string
 }
 
 // CollectFleet calls onResult with the state of all sites that answer, usually within 2 s. Concurrent callers share one query.
@@ -250,11 +252,18 @@ func (s *Service) answerCollect(now mesh.Time, incoming request) *RefusalError {
 }
 
 // BuildLocalReport returns what the local site would answer a fleet query now.
-func (s *Service) BuildLocalReport(now mesh.Time) fleet.Report { return s.gateway.BuildReport(now) }
+func (s *Service) BuildLocalReport(now mesh.Time) fleet.Report {
+	report := s.gateway.BuildReport(now)
+	report.UnappliedSettings = s.fleet.unappliedSettings
+	return report
+}
+
+// SetUnappliedSettings sets that field of the local site's reports.
+func (s *Service) SetUnappliedSettings(names []string) { s.fleet.unappliedSettings = names }
 
 func (s *Service) answerReport(now mesh.Time, incoming request) *RefusalError {
 	if s.fleet.report == nil || now.Sub(s.fleet.reportTime) >= maxReportAge {
-		s.fleet.report, s.fleet.reportTime = encodePayload(s.gateway.BuildReport(now)), now
+		s.fleet.report, s.fleet.reportTime = encodePayload(s.BuildLocalReport(now)), now
 	}
 	incoming.reply(now, s.fleet.report)
 	return nil

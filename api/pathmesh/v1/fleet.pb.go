@@ -300,9 +300,11 @@ type GetFleetResponse struct {
 	// Hubs that failed or refused during the query. The sites that they were to poll are unanswered.
 	FailedCollectors []string `protobuf:"bytes,13,rep,name=failed_collectors,json=failedCollectors,proto3" json:"failed_collectors,omitempty"`
 	// The sites without a key. They are not asked, and are in no count.
-	PlannedSites  []string `protobuf:"bytes,14,rep,name=planned_sites,json=plannedSites,proto3" json:"planned_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PlannedSites []string `protobuf:"bytes,14,rep,name=planned_sites,json=plannedSites,proto3" json:"planned_sites,omitempty"`
+	// Ordered by name.
+	UnappliedSettings []*UnappliedSetting `protobuf:"bytes,15,rep,name=unapplied_settings,json=unappliedSettings,proto3" json:"unapplied_settings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetFleetResponse) Reset() {
@@ -433,6 +435,66 @@ func (x *GetFleetResponse) GetPlannedSites() []string {
 	return nil
 }
 
+func (x *GetFleetResponse) GetUnappliedSettings() []*UnappliedSetting {
+	if x != nil {
+		return x.UnappliedSettings
+	}
+	return nil
+}
+
+// A setting of the inventory that is not in effect at some sites, because their files override it or they cannot use its value.
+type UnappliedSetting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sites         []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnappliedSetting) Reset() {
+	*x = UnappliedSetting{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnappliedSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnappliedSetting) ProtoMessage() {}
+
+func (x *UnappliedSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnappliedSetting.ProtoReflect.Descriptor instead.
+func (*UnappliedSetting) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnappliedSetting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UnappliedSetting) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 // A fault that several sites share.
 type SuspectedFault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -461,7 +523,7 @@ type SuspectedFault struct {
 
 func (x *SuspectedFault) Reset() {
 	*x = SuspectedFault{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +535,7 @@ func (x *SuspectedFault) String() string {
 func (*SuspectedFault) ProtoMessage() {}
 
 func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +548,7 @@ func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectedFault.ProtoReflect.Descriptor instead.
 func (*SuspectedFault) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SuspectedFault) GetScope() string {
@@ -573,7 +635,7 @@ type RegionSummary struct {
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionSummary) GetRegion() string {
@@ -660,7 +722,7 @@ type CarrierSummary struct {
 
 func (x *CarrierSummary) Reset() {
 	*x = CarrierSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +734,7 @@ func (x *CarrierSummary) String() string {
 func (*CarrierSummary) ProtoMessage() {}
 
 func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +747,7 @@ func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierSummary.ProtoReflect.Descriptor instead.
 func (*CarrierSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CarrierSummary) GetRegion() string {
@@ -777,7 +839,7 @@ type PolicySummary struct {
 
 func (x *PolicySummary) Reset() {
 	*x = PolicySummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +851,7 @@ func (x *PolicySummary) String() string {
 func (*PolicySummary) ProtoMessage() {}
 
 func (x *PolicySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +864,7 @@ func (x *PolicySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicySummary.ProtoReflect.Descriptor instead.
 func (*PolicySummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PolicySummary) GetPolicy() string {
@@ -839,7 +901,7 @@ type MeteredSite struct {
 
 func (x *MeteredSite) Reset() {
 	*x = MeteredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +913,7 @@ func (x *MeteredSite) String() string {
 func (*MeteredSite) ProtoMessage() {}
 
 func (x *MeteredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +926,7 @@ func (x *MeteredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeteredSite.ProtoReflect.Descriptor instead.
 func (*MeteredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MeteredSite) GetSite() string {
@@ -907,7 +969,7 @@ type SoftwareSummary struct {
 
 func (x *SoftwareSummary) Reset() {
 	*x = SoftwareSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +981,7 @@ func (x *SoftwareSummary) String() string {
 func (*SoftwareSummary) ProtoMessage() {}
 
 func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +994,7 @@ func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoftwareSummary.ProtoReflect.Descriptor instead.
 func (*SoftwareSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SoftwareSummary) GetVersion() uint64 {
@@ -973,7 +1035,7 @@ type UnhealthySite struct {
 
 func (x *UnhealthySite) Reset() {
 	*x = UnhealthySite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1047,7 @@ func (x *UnhealthySite) String() string {
 func (*UnhealthySite) ProtoMessage() {}
 
 func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1060,7 @@ func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnhealthySite.ProtoReflect.Descriptor instead.
 func (*UnhealthySite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnhealthySite) GetSite() string {
@@ -1058,7 +1120,7 @@ type ImpairedUplink struct {
 
 func (x *ImpairedUplink) Reset() {
 	*x = ImpairedUplink{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1132,7 @@ func (x *ImpairedUplink) String() string {
 func (*ImpairedUplink) ProtoMessage() {}
 
 func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1145,7 @@ func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImpairedUplink.ProtoReflect.Descriptor instead.
 func (*ImpairedUplink) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImpairedUplink) GetName() string {
@@ -1133,7 +1195,7 @@ type UnansweredSite struct {
 
 func (x *UnansweredSite) Reset() {
 	*x = UnansweredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1207,7 @@ func (x *UnansweredSite) String() string {
 func (*UnansweredSite) ProtoMessage() {}
 
 func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1220,7 @@ func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnansweredSite.ProtoReflect.Descriptor instead.
 func (*UnansweredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnansweredSite) GetSite() string {
@@ -1205,7 +1267,7 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\asummary\x18\x05 \x01(\tR\asummary\x12\x1d\n" +
 	"\n" +
 	"flow_count\x18\x06 \x01(\rR\tflowCount\x12\"\n" +
-	"\rflow_rate_bps\x18\a \x01(\x04R\vflowRateBps\"\xca\x05\n" +
+	"\rflow_rate_bps\x18\a \x01(\x04R\vflowRateBps\"\x98\x06\n" +
 	"\x10GetFleetResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x01R\n" +
@@ -1223,7 +1285,11 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\x0funhealthy_sites\x18\v \x03(\v2\x1a.pathmesh.v1.UnhealthySiteR\x0eunhealthySites\x12F\n" +
 	"\x10unanswered_sites\x18\f \x03(\v2\x1b.pathmesh.v1.UnansweredSiteR\x0funansweredSites\x12+\n" +
 	"\x11failed_collectors\x18\r \x03(\tR\x10failedCollectors\x12#\n" +
-	"\rplanned_sites\x18\x0e \x03(\tR\fplannedSites\"\xbe\x02\n" +
+	"\rplanned_sites\x18\x0e \x03(\tR\fplannedSites\x12L\n" +
+	"\x12unapplied_settings\x18\x0f \x03(\v2\x1d.pathmesh.v1.UnappliedSettingR\x11unappliedSettings\"<\n" +
+	"\x10UnappliedSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbe\x02\n" +
 	"\x0eSuspectedFault\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -1308,43 +1374,45 @@ func file_pathmesh_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_fleet_proto_rawDescData
 }
 
-var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_pathmesh_v1_fleet_proto_goTypes = []any{
 	(*GetFleetRequest)(nil),      // 0: pathmesh.v1.GetFleetRequest
 	(*GetSiteHealthRequest)(nil), // 1: pathmesh.v1.GetSiteHealthRequest
 	(*SiteHealth)(nil),           // 2: pathmesh.v1.SiteHealth
 	(*UplinkHealth)(nil),         // 3: pathmesh.v1.UplinkHealth
 	(*GetFleetResponse)(nil),     // 4: pathmesh.v1.GetFleetResponse
-	(*SuspectedFault)(nil),       // 5: pathmesh.v1.SuspectedFault
-	(*RegionSummary)(nil),        // 6: pathmesh.v1.RegionSummary
-	(*CarrierSummary)(nil),       // 7: pathmesh.v1.CarrierSummary
-	(*PolicySummary)(nil),        // 8: pathmesh.v1.PolicySummary
-	(*MeteredSite)(nil),          // 9: pathmesh.v1.MeteredSite
-	(*SoftwareSummary)(nil),      // 10: pathmesh.v1.SoftwareSummary
-	(*UnhealthySite)(nil),        // 11: pathmesh.v1.UnhealthySite
-	(*ImpairedUplink)(nil),       // 12: pathmesh.v1.ImpairedUplink
-	(*UnansweredSite)(nil),       // 13: pathmesh.v1.UnansweredSite
+	(*UnappliedSetting)(nil),     // 5: pathmesh.v1.UnappliedSetting
+	(*SuspectedFault)(nil),       // 6: pathmesh.v1.SuspectedFault
+	(*RegionSummary)(nil),        // 7: pathmesh.v1.RegionSummary
+	(*CarrierSummary)(nil),       // 8: pathmesh.v1.CarrierSummary
+	(*PolicySummary)(nil),        // 9: pathmesh.v1.PolicySummary
+	(*MeteredSite)(nil),          // 10: pathmesh.v1.MeteredSite
+	(*SoftwareSummary)(nil),      // 11: pathmesh.v1.SoftwareSummary
+	(*UnhealthySite)(nil),        // 12: pathmesh.v1.UnhealthySite
+	(*ImpairedUplink)(nil),       // 13: pathmesh.v1.ImpairedUplink
+	(*UnansweredSite)(nil),       // 14: pathmesh.v1.UnansweredSite
 }
 var file_pathmesh_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: pathmesh.v1.SiteHealth.uplinks:type_name -> pathmesh.v1.UplinkHealth
-	5,  // 1: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
-	6,  // 2: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
-	7,  // 3: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
-	8,  // 4: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
-	9,  // 5: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
-	10, // 6: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
-	11, // 7: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
-	13, // 8: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
-	12, // 9: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
-	0,  // 10: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
-	1,  // 11: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
-	4,  // 12: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
-	2,  // 13: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 1: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
+	7,  // 2: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
+	8,  // 3: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
+	9,  // 4: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
+	10, // 5: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
+	11, // 6: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
+	12, // 7: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
+	14, // 8: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
+	5,  // 9: pathmesh.v1.GetFleetResponse.unapplied_settings:type_name -> pathmesh.v1.UnappliedSetting
+	13, // 10: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
+	0,  // 11: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
+	1,  // 12: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
+	4,  // 13: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
+	2,  // 14: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_fleet_proto_init() }
@@ -1358,7 +1426,7 @@ func file_pathmesh_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_fleet_proto_rawDesc), len(file_pathmesh_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,7 +23,8 @@ func TestMostSpecificSourceDecidesEachSetting(t *testing.T) {
 		t.Fatal(err)
 	}
 	merged, values, err := file.Merge(active.ListSiteSettings(site))
-	if err != nil || merged.LogLevel != slog.LevelDebug || merged.TickInterval != 30*time.Millisecond || merged.DisableGrants || merged.DisableRateControl {
+	if err != nil || merged.LogLevel != slog.LevelDebug || merged.TickInterval != 30*time.Millisecond ||
+		merged.DisableGrants || merged.DisableRateControl {
 		t.Errorf("settings %+v, error %v", merged, err)
 	}
 	if services := merged.Services; len(services) != 2 || services[0].HealthCheck.URL == nil || !services[0].VirtualAddress.IsValid() ||

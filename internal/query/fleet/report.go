@@ -38,6 +38,8 @@ type Report struct {
 	Peers    PeerCounts               `cbor:"5,keyasint,omitzero"`
 	// WithdrawnServices holds the services of the site that take no new flows there.
 	WithdrawnServices []mesh.ServiceID `cbor:"6,keyasint,omitempty"`
+	// UnappliedSettings names the settings of the inventory that the site's file overrides, or that the site cannot use.
+	UnappliedSettings []string `cbor:"7,keyasint,omitempty"`
 }
 
 // PeerCounts counts the sites that a gateway probes.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -13,6 +14,8 @@ import (
 const (
 	maxProblemCount = 16
 	maxTextLength   = 64
+	// maxUnappliedCount bounds the distinct names in Summary.UnappliedSettings, each of which has a bitmap of sites.
+	maxUnappliedCount = 64
 	// maxObservationCount covers 64 regions with 4 carriers each.
 	maxObservationCount = 256
 )
@@ -28,6 +31,8 @@ type Summary struct {
 	UnhealthySites []SiteDetail             `cbor:"5,keyasint,omitempty"`
 	// MeteredSites holds the sites with flows on a metered uplink.
 	MeteredSites []MeteredUse `cbor:"6,keyasint,omitempty"`
+	// UnappliedSettings holds the sites that report each setting in Report.UnappliedSettings.
+	UnappliedSettings map[string]mesh.SiteSet `cbor:"7,keyasint,omitempty"`
 }
 
 // SoftwareSites holds the sites that run one release and version.
@@ -110,9 +115,23 @@ func (s *Summary) AddReport(site *config.Site, report *Report) {
 	if detail := report.EvaluateHealth(site); !detail.IsHealthy() {
 		s.UnhealthySites = append(s.UnhealthySites, detail)
 	}
+	for _, name := range report.UnappliedSettings[:min(len(report.UnappliedSettings), maxProblemCount)] {
+		s.addUnappliedSetting(name, site.ID)
+	}
 	if metered.FlowCount > 0 {
 		s.MeteredSites = append(s.MeteredSites, metered)
 	}
+}
+
+func (s *Summary) addUnappliedSetting(name string, site mesh.SiteID) {
+	name = truncateText(name)
+	if s.UnappliedSettings[name] == nil && len(s.UnappliedSettings) == maxUnappliedCount {
+		return
+	}
+	addEntry(&s.UnappliedSettings, name, nil, func(sites, _ mesh.SiteSet) mesh.SiteSet {
+		sites.Add(site)
+		return sites
+	})
 }
 
 func (s *Summary) addUplink(group Group, uplink *UplinkReport) {
@@ -173,6 +192,13 @@ func (s *Summary) Merge(other *Summary, sites mesh.SiteSet) {
 	for _, detail := range other.UnhealthySites {
 		if answered.Contains(detail.Site) {
 			s.UnhealthySites = append(s.UnhealthySites, detail)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(other.UnappliedSettings)) {
+		for site := range other.UnappliedSettings[name].UpTo(mesh.SiteID(8 * len(answered))) {
+			if answered.Contains(site) {
+				s.addUnappliedSetting(name, site)
+			}
 		}
 	}
 	for _, use := range other.MeteredSites {

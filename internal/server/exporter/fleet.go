@@ -47,6 +47,10 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 		sink.addGauge("fleet_flows", "Flows that the sites which answered own.", uint64(policy.FlowCount), labels)
 		sink.addGauge("fleet_out_of_sla_flows", "Those whose path is down or breaks the SLA.", uint64(policy.OutOfSlaFlowCount), labels)
 	}
+	for _, setting := range fleet.UnappliedSettings {
+		sink.addGauge("fleet_unapplied_setting_sites", "Sites that override or cannot use this setting of the inventory.",
+			uint64(len(setting.Sites)), prometheus.Labels{"setting": setting.Name})
+	}
 	for _, fault := range fleet.Faults {
 		sink.addGauge("fleet_suspected_fault", "The uplinks or sites that a suspected shared fault affects.", uint64(fault.AffectedCount),
 			prometheus.Labels{

@@ -53,6 +53,10 @@ func Encode(localSite mesh.SiteID, result *query.Fleet) *pathmeshv1.GetFleetResp
 	response.UnhealthySites, response.MeteredSites = e.encodeUnhealthySites(), e.encodeMeteredSites()
 	response.Regions, response.Carriers = e.encodeRegions(response.UnhealthySites), e.encodeCarriers(faults)
 	response.Policies, response.Software = e.encodePolicies(), e.encodeSoftware()
+	for _, name := range slices.Sorted(maps.Keys(e.summary.UnappliedSettings)) {
+		setting := &pathmeshv1.UnappliedSetting{Name: name, Sites: e.listSiteNames(e.summary.UnappliedSettings[name])}
+		response.UnappliedSettings = append(response.UnappliedSettings, setting)
+	}
 	return response
 }
 
@@ -63,6 +67,13 @@ func (e *encoder) getSiteName(id mesh.SiteID) string {
 		return site.Name
 	}
 	return formatUnknownID(id)
+}
+
+func (e *encoder) listSiteNames(sites mesh.SiteSet) (names []string) {
+	for site := range sites.UpTo(e.active.MaxSiteID()) {
+		names = append(names, e.getSiteName(site))
+	}
+	return names
 }
 
 func (e *encoder) getGroupNames(group fleet.Group) (region, carrier string) {
@@ -181,11 +192,8 @@ func (e *encoder) encodePolicies() (messages []*pathmeshv1.PolicySummary) {
 
 func (e *encoder) encodeSoftware() (messages []*pathmeshv1.SoftwareSummary) {
 	for _, entry := range e.summary.Software {
-		message := &pathmeshv1.SoftwareSummary{Version: entry.Software.Version, Release: entry.Software.Release}
-		for site := range entry.Sites.UpTo(e.active.MaxSiteID()) {
-			message.Sites = append(message.Sites, e.getSiteName(site))
-		}
-		messages = append(messages, message)
+		messages = append(messages,
+			&pathmeshv1.SoftwareSummary{Version: entry.Software.Version, Release: entry.Software.Release, Sites: e.listSiteNames(entry.Sites)})
 	}
 	slices.SortFunc(messages, func(a, b *pathmeshv1.SoftwareSummary) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.Release, a.Release))
