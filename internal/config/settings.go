@@ -20,8 +20,6 @@ const (
 	minIdleProbeInterval, maxIdleProbeInterval = time.Second, 2500 * time.Millisecond
 	minCheckInterval, maxCheckInterval         = 100 * time.Millisecond, time.Minute
 	minMTU, maxMTU                             = 1280, 9000
-	// localRouteTable is the ID of the kernel's table of the host's own addresses.
-	localRouteTable = 255
 )
 
 // Settings are those of a gateway's settings that do not depend on its hardware. A field with its zero value is not stated.
@@ -39,12 +37,6 @@ type Settings struct {
 	Routes              RouteSettings     `json:"routes,omitzero" level:"5"`
 	Forwarder           ForwarderSettings `json:"forwarder,omitzero" level:"5"`
 	Services            []ServiceSettings `json:"services,omitempty" level:"5"`
-}
-
-// RouteSettings configure the exchange of routes with a routing daemon.
-type RouteSettings struct {
-	// ImportTable is the ID of the kernel's table whose routes the site announces, or 0 for none.
-	ImportTable *uint32 `json:"import_table,omitempty" level:"5"`
 }
 
 // ForwarderSettings configure the built-in data plane.
@@ -72,7 +64,7 @@ func (s Settings) Normalize() (Settings, error) {
 		s.validateKeywords(),
 		validateInterval("tick_interval", s.TickInterval, CheckTickInterval),
 		validateInterval("idle_probe_interval", s.IdleProbeInterval, CheckIdleProbeInterval),
-		s.Routes.validate(), s.Forwarder.validate(), s.normalizeServices())
+		s.Routes.normalize(), s.Forwarder.validate(), s.normalizeServices())
 	return s, err
 }
 
@@ -90,13 +82,6 @@ func (s *Settings) validateKeywords() error {
 	}
 	_, err := ParseListenAddress(s.HTTPListen)
 	return yamlfile.PrefixPath("http_listen", err)
-}
-
-func (s RouteSettings) validate() error {
-	if s.ImportTable != nil && *s.ImportTable == localRouteTable {
-		return yamlfile.Errorf("routes.import_table", "table %d is the kernel's local table, expected one that a routing daemon fills", *s.ImportTable)
-	}
-	return nil
 }
 
 func (s ForwarderSettings) validate() error {

@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, start := range []func() error{
 		d.loadIdentity, d.openStorage, d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
 		func() error { return d.followSettings(options.ReloadSignals) },
-		d.bindUplinks, d.manageServices, d.importRoutes, d.monitorReadiness, d.startServers,
+		d.bindUplinks, d.manageServices, d.importRoutes, d.exportRoutes, d.monitorReadiness, d.startServers,
 	} {
 		if err := start(); err != nil {
 			return err

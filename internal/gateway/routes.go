@@ -16,7 +16,7 @@ import (
 func (g *Gateway) startRouting(now mesh.Time, active *config.Config, options *Options) {
 	// A seed of its own keeps announcements from changing the random choices of path selection.
 	seed := sha256.Sum256(append([]byte("routes"), options.Seed[:]...))
-	g.routes = rib.New(active)
+	g.routes = rib.NewForSite(active, options.Site)
 	g.speaker = announce.New(now, announce.Options{
 		Site: options.Site, Key: options.Key, Config: active, RIB: g.routes, Network: (*dispatcher)(g), Random: rand.New(rand.NewChaCha8(seed)),
 		StartDate: options.StartDate, Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,

@@ -10,7 +10,7 @@ import (
 )
 
 // routeProtocol marks the installed rules and routes.
-const routeProtocol = 74
+const routeProtocol = rtnl.OwnProtocol
 
 // deviceGroup is the interface group of the TUN device. It lets a lookup in the main table ignore the routes to the device.
 const deviceGroup = 7470

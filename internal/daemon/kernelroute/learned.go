@@ -49,7 +49,7 @@ func (p learnedPlan) needsDeviceRoute(prefix netip.Prefix) bool {
 		return false
 	}
 	destination, exists := p.routes.GetRoute(prefix)
-	staticDestination, _ := p.routes.StaticRoutes().Get(prefix)
+	staticDestination, _ := p.routes.GetStaticRoute(prefix)
 	return exists && destination != staticDestination && !p.routes.HasDestinationSite(destination, p.pass.announcement.site)
 }
 

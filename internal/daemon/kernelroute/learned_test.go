@@ -26,11 +26,11 @@ func TestLearnedPrefixWithinALocalOneKeepsTheLongestMatch(t *testing.T) {
 	installer.SetConfig(active, false)
 	installer.Reconcile()
 	announceRoutes := func(site mesh.SiteID, prefixes string) {
-		var announced []rib.Route
+		var announced []netip.Prefix
 		for text := range strings.FieldsSeq(prefixes) {
-			announced = append(announced, rib.Route{Prefix: netip.MustParsePrefix(text)})
+			announced = append(announced, netip.MustParsePrefix(text))
 		}
-		routes.SetAnnouncement(site, rib.NewSet(announced))
+		routes.SetAnnouncement(rib.Origin{Site: site}, rib.NewSet(announced...))
 		routes.Commit()
 		installer.SetRoutes(routes.Table(mesh.DefaultSegment))
 		if err := installer.followRoutes(t.Context()); err != nil {

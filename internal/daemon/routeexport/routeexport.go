@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -19,10 +20,11 @@ import (
 )
 
 const (
-	// These equal the values of the gateway's routes in the main table.
-	routeProtocol, routeMetric = 74, 50
+	// routeMetric equals that of the gateway's routes in the main table.
+	routeMetric = 50
 	// repairIdleRatio is the pause after a reading of the whole table, as a multiple of its duration. It bounds the cost of a busy host.
 	repairIdleRatio = 10
+	maxRepairPause  = 3 * time.Second
 )
 
 // Reachability is an immutable and comparable answer to which remote sites are reachable.
@@ -30,10 +32,11 @@ type Reachability interface{ IsReachable(site mesh.SiteID) bool }
 
 // Options configures an Exporter.
 type Options struct {
-	Site       mesh.SiteID
-	Table      uint32
-	DeviceName string
-	// ReportError receives the result of each attempt to update the table. A failed one is repeated.
+	Site  mesh.SiteID
+	Table uint32
+	// DefaultDeviceName is that of the default segment.
+	DefaultDeviceName string
+	// ReportError receives the failure of an update of the table, which is repeated.
 	ReportError func(err error)
 }
 
@@ -50,18 +53,23 @@ type input struct {
 	reachability Reachability
 }
 
-// New returns an Exporter that has changed nothing yet. The caller must close it.
-func New(options Options) (*Exporter, error) {
-	conn, err := rtnl.Dial()
-	if err != nil {
-		return nil, err
-	}
-	class := rtnl.RouteClass{Table: options.Table, Metric: routeMetric, Protocol: routeProtocol}
-	return &Exporter{options: options, inputChanges: make(chan struct{}, 1), writer: rtnl.TableWriter[plan]{Conn: conn, Class: class}}, nil
+// New returns an Exporter that has changed nothing yet.
+func New(options Options) *Exporter {
+	class := rtnl.RouteClass{Table: options.Table, Metric: routeMetric, Protocol: rtnl.OwnProtocol}
+	return &Exporter{options: options, inputChanges: make(chan struct{}, 1), writer: rtnl.TableWriter[plan]{Class: class}}
 }
 
-// Close must not be called during Run.
-func (e *Exporter) Close() { e.writer.Conn.Close() }
+// RemoveRoutes empties the table of the gateway's routes. It must not be called during Run.
+func (e *Exporter) RemoveRoutes() {
+	var err error
+	if e.writer.Conn, err = rtnl.Dial(); err == nil {
+		defer e.writer.Conn.Close()
+		err = e.writer.ReplaceRoutes(context.Background(), plan{input: input{routes: rib.NewStaticTable(config.NewEmpty())}})
+	}
+	if err != nil {
+		e.options.ReportError(err)
+	}
+}
 
 // SetRoutes selects what the table should hold. It does not block. Its calls must be serialized, but may be concurrent with Run.
 func (e *Exporter) SetRoutes(routes *rib.Table, reachability Reachability) {
@@ -73,6 +81,19 @@ func (e *Exporter) SetRoutes(routes *rib.Table, reachability Reachability) {
 
 // Run follows SetRoutes until ctx is done, and undoes what other programs do to its routes.
 func (e *Exporter) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		var err error
+		if e.writer.Conn, err = rtnl.Dial(); err == nil {
+			e.followChanges(ctx)
+			e.writer.Conn.Close()
+			return
+		}
+		e.options.ReportError(err)
+		time.Sleep(rtnl.RetryInterval)
+	}
+}
+
+func (e *Exporter) followChanges(ctx context.Context) {
 	hostChanges := rtnl.WatchRoutingChanges(ctx, []uint32{e.options.Table}, e.writer.Conn)
 	var repairTimer <-chan time.Time
 	var resumeTime time.Time
@@ -87,17 +108,15 @@ func (e *Exporter) Run(ctx context.Context) {
 		case <-e.inputChanges:
 			installed, isKnown := e.writer.GetInstalledPlan()
 			if needsRepair = !isKnown; isKnown {
-				err = e.updateRoutes(installed)
-				e.options.ReportError(err)
+				err = e.updateRoutes(ctx, installed)
 			}
 		case <-repairTimer:
 			startTime := time.Now()
-			if err = e.replaceRoutes(ctx); ctx.Err() == nil {
-				e.options.ReportError(err)
-			}
-			repairTimer, resumeTime = nil, time.Now().Add(min(repairIdleRatio*time.Since(startTime), 3*time.Second))
+			err = e.replaceRoutes(ctx)
+			repairTimer, resumeTime = nil, time.Now().Add(min(repairIdleRatio*time.Since(startTime), maxRepairPause))
 		}
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
+			e.options.ReportError(err)
 			resumeTime = time.Now().Add(rtnl.RetryInterval)
 		}
 		if repairTimer == nil && (needsRepair || err != nil) {
@@ -106,9 +125,11 @@ func (e *Exporter) Run(ctx context.Context) {
 	}
 }
 
-func (e *Exporter) updateRoutes(installed plan) error {
+func (e *Exporter) updateRoutes(ctx context.Context, installed plan) error {
 	next := installed
-	next.input = *e.input.Load()
+	if next.input = *e.input.Load(); next.routes.Segment != installed.routes.Segment {
+		return e.replaceRoutes(ctx)
+	}
 	if next.reachability == installed.reachability && next.routes.SharesInventory(installed.routes.Config) {
 		return e.writer.UpdateRoutes(next, next.routes.IterateChanges(installed.routes))
 	}
@@ -127,12 +148,16 @@ func (e *Exporter) replaceRoutes(ctx context.Context) error {
 	if current == nil {
 		return nil
 	}
+	deviceName := e.options.DefaultDeviceName
+	if segment := current.routes.Segment; segment != mesh.DefaultSegment {
+		deviceName = mesh.GetSegmentDeviceName(segment)
+	}
 	links, err := uplink.ReadLinks()
 	if err != nil {
-		return fmt.Errorf("find device %s: %w", e.options.DeviceName, err)
+		return fmt.Errorf("find device %s: %w", deviceName, err)
 	}
 	next := plan{input: *current, site: e.options.Site}
-	if device, exists := (uplink.Binding{Interface: e.options.DeviceName}).SelectLink(links); exists && device.IsUp {
+	if device, exists := (uplink.Binding{Interface: deviceName}).SelectLink(links); exists && device.IsUp {
 		next.target = rtnl.Target{Type: rtnl.RouteUnicast, LinkIndex: device.Index}
 	}
 	return e.writer.ReplaceRoutes(ctx, next)

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
 
@@ -28,11 +29,13 @@ type fixture struct {
 func newFixture(tb testing.TB) *fixture {
 	netnstest.EnterNamespace(tb)
 	netnstest.RunCommands(tb, "link add name device up type veth peer name peer\nlink set dev peer up\nlink show dev device")
-	exporter, err := New(Options{Site: 6, Table: 101, DeviceName: "device"})
+	conn, err := rtnl.Dial()
 	if err != nil {
 		tb.Fatal(err)
 	}
-	tb.Cleanup(exporter.Close)
+	tb.Cleanup(conn.Close)
+	exporter := New(Options{Site: 6, Table: 101, DefaultDeviceName: "device", ReportError: func(err error) { tb.Error(err) }})
+	exporter.writer.Conn = conn
 	active := configtest.ApplyText(tb, configtest.NewWithAddressSpace(tb, 6), "update site site-1 permitted_prefixes=100.0.0.0/8,fd00::/16;"+
 		"update site site-2 permitted_prefixes=100.0.0.0/8; update site site-6 permitted_prefixes=100.0.0.0/8")
 	f := &fixture{exporter, tb, active, rib.New(active)}
@@ -44,18 +47,18 @@ func newFixture(tb testing.TB) *fixture {
 }
 
 func (f *fixture) announceRoutes(site mesh.SiteID, prefixes ...string) {
-	var routes []rib.Route
+	var routes []netip.Prefix
 	for _, text := range prefixes {
-		routes = append(routes, rib.Route{Prefix: netip.MustParsePrefix(text)})
+		routes = append(routes, netip.MustParsePrefix(text))
 	}
-	f.routes.SetAnnouncement(site, rib.NewSet(routes))
+	f.routes.SetAnnouncement(rib.Origin{Site: site}, rib.NewSet(routes...))
 	f.routes.Commit()
 }
 
 func (f *fixture) exportRoutes(silent silentSite) {
 	f.SetRoutes(f.routes.Table(mesh.DefaultSegment), silent)
 	installed, _ := f.writer.GetInstalledPlan()
-	if err := f.updateRoutes(installed); err != nil {
+	if err := f.updateRoutes(f.tb.Context(), installed); err != nil {
 		f.tb.Fatal(err)
 	}
 }
@@ -106,6 +109,8 @@ func TestRepairKeepsOtherProgramsRoutes(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.checkTable("10.0.4.0/22", "10.0.4.0/24", "10.0.5.0/24", "10.0.6.0/24")
+	New(f.options).RemoveRoutes()
+	f.checkTable("0.0.0.0/0", "10.0.6.0/24")
 }
 
 // BenchmarkExport uses a table of 100,000 routes. It requires root.

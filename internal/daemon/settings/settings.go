@@ -44,8 +44,8 @@ type Settings struct {
 	LogLevel           slog.Level
 	LogJSON            bool
 	Uplinks            []Uplink
-	LANs               []LAN // nil if the file omits the setting, and empty if it lists none
-	Routes             Routes
+	LANs               []LAN         // nil if the file omits the setting, and empty if it lists none
+	Routes             []RouteTables // by the name of the segment, without those that have no table
 	Services           []Service
 	Forwarder          Forwarder
 
@@ -53,12 +53,6 @@ type Settings struct {
 	MeteredCopyBytesPerDay int64
 
 	statedFields []fields.Field // those of config.Settings that the file has
-}
-
-// Routes configures the exchange of routes with a routing daemon, through the kernel's tables.
-type Routes struct {
-	// ImportTable is the ID of the table whose routes the site announces, or 0 for none.
-	ImportTable uint32
 }
 
 // Uplink binds one of the site's inventory uplinks to a local address, an interface or both.

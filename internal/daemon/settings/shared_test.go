@@ -53,7 +53,7 @@ func TestCentralSettingThatAGatewayCannotUseLeavesTheOthersInEffect(t *testing.T
 		t.Fatal(err)
 	}
 	merged, _, err := file.Merge(active.ListSiteSettings(active.Site(1)))
-	if err == nil || !strings.Contains(err.Error(), "requires the setting lan") || merged.Routes.ImportTable != 0 || !merged.DisableGrants {
+	if err == nil || !strings.Contains(err.Error(), "requires the setting lan") || merged.Routes != nil || !merged.DisableGrants {
 		t.Errorf("settings %+v and error %v, expected no import table, no grants and an error that names lan", merged, err)
 	}
 }

@@ -1,9 +1,10 @@
 // Package announce spreads the routes that sites announce, without the replicas, and installs them in a rib.RIB.
 //
-// Each site signs its whole set of routes with a sequence number (origin.go), and every gateway keeps the newest set of each site
+// Each site signs its whole set of routes in each segment with a sequence number (origin.go), and every gateway keeps the newest sets
 // (database.go), also on disk (storage.go). Any gateway may pass a set on, because none can forge one. Gateways synchronize
 // over a few links (topology.go). A link has one update in flight, which holds the difference between what the neighbor last
 // acknowledged and the present (link.go). So nothing queues during a split, and a link without changes is silent.
+// A withdrawal also goes directly to the peers that still use the route (notice.go).
 //
 // A mesh in which no site has permitted prefixes has no links. The package does no I/O and is not safe for concurrent use.
 package announce
@@ -12,6 +13,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -19,7 +21,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
-// MaxRouteCount is the number of routes that one site may announce.
+// MaxRouteCount is the number of routes that one site may announce, in all segments together. A receiver checks each segment alone.
 const MaxRouteCount = 100_000
 
 // Network reaches other gateways. See package transport for the methods that send.
@@ -72,6 +74,7 @@ type Speaker struct {
 	origin   origin
 	topology topology
 	copies   [2]storedCopy
+	notices  noticeLimiter
 	counters Counters
 
 	links        []*link
@@ -85,23 +88,26 @@ func New(now mesh.Time, options Options) *Speaker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Speaker{
 		options: options, config: options.Config, startTime: now, isEnabled: hasAnnouncingSite(options.Config),
-		database: database{entries: map[mesh.SiteID]*announcement{}}, origin: origin{deadline: mesh.Never},
+		database: database{entries: map[rib.Origin]*announcement{}, digests: map[mesh.SegmentID]uint64{}},
+		origin:   origin{segments: map[mesh.SegmentID]*localSegment{}, deadline: mesh.Never},
 		topology: topology{upstreamTime: now}, copies: newStoredCopies(options.Storage),
 		linkBySite: map[mesh.SiteID]*link{}, linkDeadline: mesh.Never,
 		lastSerial: options.Random.Uint64N(1 << 20), // so that an answer to the previous process matches nothing
 	}
+	s.selectSegments(now)
 	s.loadAnnouncements()
 	options.RIB.Commit()
 	return s
 }
 
-func mayAnnounce(site *config.Site) bool {
-	return site.IsInstalled() && len(site.PermittedPrefixes) > 0
+func mayAnnounce(active *config.Config, id rib.Origin) bool {
+	site := active.Site(id.Site)
+	return site.IsInstalled() && len(site.GetPermittedPrefixes(id.Segment)) > 0
 }
 
 func hasAnnouncingSite(active *config.Config) bool {
-	for site := range active.Sites() {
-		if mayAnnounce(site) {
+	for site := range active.InstalledSites() {
+		if site.MayAnnounce() {
 			return true
 		}
 	}
@@ -118,15 +124,21 @@ func (s *Speaker) SetConfig(now mesh.Time, next *config.Config) {
 		return
 	}
 	hasNewSigner, hasDropped := false, false
-	for id := mesh.SiteID(1); id <= next.MaxSiteID(); id++ {
-		before, after := previous.Site(id), next.Site(id)
-		if before == after || mayAnnounce(before) && mayAnnounce(after) && before.PublicKey == after.PublicKey {
-			continue
+	keepsSigner := func(id rib.Origin) bool {
+		return mayAnnounce(previous, id) && mayAnnounce(next, id) && previous.Site(id.Site).PublicKey == next.Site(id.Site).PublicKey
+	}
+	for site := range next.InstalledSites() {
+		if site != previous.Site(site.ID) {
+			hasNewSigner = hasNewSigner || slices.ContainsFunc(next.ListSiteSegments(site.ID), func(segment mesh.SegmentID) bool {
+				id := rib.Origin{Site: site.ID, Segment: segment}
+				return mayAnnounce(next, id) && !keepsSigner(id)
+			})
 		}
-		hasNewSigner = hasNewSigner || mayAnnounce(after)
-		if entry := s.database.entries[id]; entry != nil {
+	}
+	for entry := range s.database.iterateChangesSince(0) {
+		if !keepsSigner(entry.origin) {
 			s.database.delete(entry)
-			s.options.RIB.SetAnnouncement(id, "")
+			s.options.RIB.SetAnnouncement(entry.origin, "")
 			s.markCopiesModified()
 			hasDropped = true
 		}
@@ -163,10 +175,10 @@ func (s *Speaker) Counters() Counters { return s.counters }
 // applyRecord installs the announcement of received if it is newer and valid. If it is newer and the record
 // does not suffice, the result is the request for one that does. source is the neighbor that sent it, or 0.
 func (s *Speaker) applyRecord(received record, source mesh.SiteID) (needed request, isNeeded bool) {
-	site, current := s.config.Site(received.site), s.database.entries[received.site]
-	needed = request{received.site, s.database.getSequence(received.site)}
+	site, current := s.config.Site(received.origin.Site), s.database.entries[received.origin]
+	needed = request{received.origin, s.database.getSequence(received.origin)}
 	switch {
-	case !mayAnnounce(site):
+	case !mayAnnounce(s.config, received.origin):
 		s.hasGaps = true
 		return needed, false
 	case received.sequence <= needed.sequence:
@@ -180,26 +192,25 @@ func (s *Speaker) applyRecord(received record, source mesh.SiteID) (needed reque
 		}
 		received.routes = current.routes.Toggle(toBase.Toggle(received.routes))
 	}
-	statement := encodeStatement(s.config.MeshID, received.site, received.sequence, received.routes)
+	statement := encodeStatement(s.config.MeshID, received.origin, received.sequence, received.routes)
 	if received.routes.Len() > MaxRouteCount || !site.PublicKey.Verify(statement, received.signature[:]) {
 		// The sender may know another key of the site. If a delta failed, only the whole set shows that its base was not the cause.
 		s.counters.RejectedAnnouncements++
 		s.hasGaps = true
-		return request{site: received.site}, received.form == formDelta
+		return request{origin: received.origin}, received.form == formDelta
 	}
 	s.installAnnouncement(&received, source)
+	if site.ID == s.options.Site { // An earlier process signed it.
+		s.origin.lastSequence, s.origin.deadline = max(s.origin.lastSequence, received.sequence), s.startTime
+	}
 	return needed, false
 }
 
 // installAnnouncement takes a verified record with the whole set.
 func (s *Speaker) installAnnouncement(verified *record, source mesh.SiteID) {
-	s.database.put(verified, source)
-	s.options.RIB.SetAnnouncement(verified.site, verified.routes)
+	s.updateRIB(s.database.put(verified, source))
 	s.markCopiesModified()
 	if len(s.links) > 0 {
 		s.linkDeadline = s.startTime
-	}
-	if verified.site == s.options.Site && verified.sequence > s.origin.lastSequence {
-		s.origin.lastSequence, s.origin.deadline = verified.sequence, s.startTime // An earlier process of this site signed it.
 	}
 }

@@ -87,7 +87,7 @@ func (m *meshBenchmark) announceAll() {
 func (m *meshBenchmark) withdraw(site mesh.SiteID) int {
 	index := m.nextIndexes[site]
 	m.nextIndexes[site]++
-	m.announce(site, m.announced[site].Toggle(rib.NewSet([]rib.Route{{Prefix: newPrefix(index)}})))
+	m.announce(site, m.announced[site].Toggle(rib.NewSet(newPrefix(index))))
 	return index
 }
 

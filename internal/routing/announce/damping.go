@@ -1,7 +1,9 @@
 package announce
 
 import (
+	"iter"
 	"math"
+	"net/netip"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -19,10 +21,15 @@ const (
 	maxPenalty = 4 * reusePenalty
 	// minPenalty is the penalty below which a route is forgotten.
 	minPenalty = 0.125
+	// minScanInterval bounds the cost of many suppressions that end at different times.
+	minScanInterval = 500 * time.Millisecond
 )
 
 // damper tracks the local routes that were withdrawn lately. The zero value has none.
-type damper struct{ penalties map[rib.Route]penalty }
+type damper struct {
+	penalties map[rib.Route]penalty
+	scanTime  mesh.Time // when expirePenalties next has work
+}
 
 type penalty struct {
 	value      float64 // at updateTime
@@ -40,6 +47,7 @@ func (d *damper) recordWithdrawal(now mesh.Time, route rib.Route) {
 	p.value, p.updateTime = min(1+p.value*math.Exp2(-float64(now.Sub(p.updateTime))/float64(penaltyHalfLife)), maxPenalty), now
 	if p.value > suppressPenalty || now < p.reuseTime {
 		p.reuseTime = p.findDecayTime(reusePenalty)
+		d.scanTime = min(d.scanTime, p.reuseTime)
 	}
 	if d.penalties == nil {
 		d.penalties = make(map[rib.Route]penalty)
@@ -53,6 +61,9 @@ func (d *damper) isSuppressed(now mesh.Time, route rib.Route) bool {
 
 // expirePenalties forgets the decayed penalties, and returns when it must be called again: at the end of a suppression, or in a half-life.
 func (d *damper) expirePenalties(now mesh.Time) mesh.Time {
+	if now < d.scanTime {
+		return d.scanTime
+	}
 	nextTime := now.Add(penaltyHalfLife)
 	for route, p := range d.penalties {
 		if now < p.reuseTime {
@@ -65,5 +76,18 @@ func (d *damper) expirePenalties(now mesh.Time) mesh.Time {
 		d.penalties = nil // A map never shrinks.
 		return mesh.Never
 	}
-	return nextTime
+	d.scanTime = max(nextTime, now.Add(minScanInterval))
+	return d.scanTime
+}
+
+// iterateWithdrawals yields the routes in segment that contain address and still have a penalty.
+func (d *damper) iterateWithdrawals(segment mesh.SegmentID, address netip.Addr) iter.Seq[rib.Route] {
+	return func(yield func(rib.Route) bool) {
+		for length := address.BitLen(); length >= 0 && len(d.penalties) > 0; length-- {
+			route := rib.Route{Prefix: netip.PrefixFrom(address, length).Masked(), Segment: segment}
+			if _, exists := d.penalties[route]; exists && !yield(route) {
+				return
+			}
+		}
+	}
 }

@@ -23,20 +23,24 @@ const (
 	maxHistoryLength = 256
 )
 
-// database holds the newest announcement of each site. Every change takes the next value of a local counter, its change index.
+// database holds the newest announcement of each origin. Every change takes the next value of a local counter, its change index.
 // A cursor is a value of that counter, so one number describes all that a neighbor has acknowledged.
 type database struct {
-	entries map[mesh.SiteID]*announcement
-	order   list.List // of *announcement, by ascending changeIndex
-	cursor  uint64    // the index of the last change
-	digest  uint64    // over the sites and their sequence numbers, in any order
+	entries map[rib.Origin]*announcement
+	order   list.List                 // of *announcement, by ascending changeIndex
+	cursor  uint64                    // the index of the last change
+	digests map[mesh.SegmentID]uint64 // over the origins and their sequence numbers, in any order
 }
 
 type announcement struct {
-	site      mesh.SiteID
+	origin    rib.Origin
 	sequence  uint64
 	routes    rib.Set
 	signature [ed25519.SignatureSize]byte
+
+	// The routes of withdrawn are out of use until sequence reaches withdrawalSequence. See notice.go.
+	withdrawn          rib.Set
+	withdrawalSequence uint64
 
 	changeIndex uint64
 	source      mesh.SiteID // the neighbor that sent it, or 0
@@ -52,47 +56,61 @@ type historyEntry struct {
 }
 
 // encodeStatement returns what a site signs. It covers the whole set and not a delta, so that anyone can merge deltas.
-func encodeStatement(meshID config.Digest, site mesh.SiteID, sequence uint64, routes rib.Set) []byte {
+func encodeStatement(meshID config.Digest, id rib.Origin, sequence uint64, routes rib.Set) []byte {
 	hash := sha256.Sum256([]byte(routes))
-	statement := binary.BigEndian.AppendUint32(append([]byte("pathmesh routes v1"), meshID[:]...), uint32(site))
-	return append(binary.BigEndian.AppendUint64(statement, sequence), hash[:]...)
+	statement := append([]byte("pathmesh routes v1"), meshID[:]...)
+	return append(appendVersion(statement, id, sequence), hash[:]...)
 }
 
-// getSequence returns the sequence number of the announcement of site, or 0.
-func (d *database) getSequence(site mesh.SiteID) uint64 {
-	if entry := d.entries[site]; entry != nil {
+func appendVersion(data []byte, id rib.Origin, sequence uint64) []byte {
+	data = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(data, uint32(id.Site)), uint16(id.Segment))
+	return binary.BigEndian.AppendUint64(data, sequence)
+}
+
+// computeDigest returns a value that is equal for databases with the same announcements in segments.
+func (d *database) computeDigest(segments []mesh.SegmentID) (digest uint64) {
+	for _, segment := range segments {
+		digest ^= d.digests[segment]
+	}
+	return digest
+}
+
+// getSequence returns the sequence number of the announcement of id, or 0.
+func (d *database) getSequence(id rib.Origin) uint64 {
+	if entry := d.entries[id]; entry != nil {
 		return entry.sequence
 	}
 	return 0
 }
 
-func (d *database) getRoutes(site mesh.SiteID) rib.Set {
-	if entry := d.entries[site]; entry != nil {
+func (d *database) getRoutes(id rib.Origin) rib.Set {
+	if entry := d.entries[id]; entry != nil {
 		return entry.routes
 	}
 	return ""
 }
 
 // put stores next, a verified record of formFull whose sequence number exceeds that of its site's announcement.
-func (d *database) put(next *record, source mesh.SiteID) {
-	entry := d.entries[next.site]
+func (d *database) put(next *record, source mesh.SiteID) *announcement {
+	entry := d.entries[next.origin]
 	if entry == nil {
-		entry = &announcement{site: next.site}
-		entry.element, d.entries[next.site] = d.order.PushBack(entry), entry
+		entry = &announcement{origin: next.origin}
+		entry.element, d.entries[next.origin] = d.order.PushBack(entry), entry
 	} else {
-		d.digest ^= entry.hashVersion()
+		d.digests[entry.origin.Segment] ^= entry.hashVersion()
 	}
 	entry.appendHistory(next.routes)
 	d.cursor++
 	entry.sequence, entry.routes, entry.signature, entry.changeIndex, entry.source = next.sequence, next.routes, next.signature, d.cursor, source
-	d.digest ^= entry.hashVersion()
+	d.digests[entry.origin.Segment] ^= entry.hashVersion()
 	d.order.MoveToBack(entry.element)
+	return entry
 }
 
 func (d *database) delete(entry *announcement) {
-	d.digest ^= entry.hashVersion()
+	d.digests[entry.origin.Segment] ^= entry.hashVersion()
 	d.order.Remove(entry.element)
-	delete(d.entries, entry.site)
+	delete(d.entries, entry.origin)
 }
 
 // iterateChangesSince yields the announcements that changed after cursor, the newest first. The caller may delete the current one.
@@ -108,7 +126,7 @@ func (d *database) iterateChangesSince(cursor uint64) iter.Seq[*announcement] {
 }
 
 func (a *announcement) hashVersion() uint64 {
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(a.site)), a.sequence))
+	hash := sha256.Sum256(appendVersion(nil, a.origin, a.sequence))
 	return binary.BigEndian.Uint64(hash[:])
 }
 
@@ -146,7 +164,7 @@ func (a *announcement) findDeltaFrom(sequence uint64) (delta rib.Set, isKnown bo
 
 // encodeFrom returns the shortest record for a neighbor that has the announcement with baseSequence, or none if that is 0.
 func (a *announcement) encodeFrom(baseSequence uint64) record {
-	encoded := record{site: a.site, sequence: a.sequence, form: formFull, routes: a.routes, signature: a.signature}
+	encoded := record{origin: a.origin, sequence: a.sequence, form: formFull, routes: a.routes, signature: a.signature}
 	if baseSequence != 0 {
 		if delta, isKnown := a.findDeltaFrom(baseSequence); isKnown && len(delta) < len(a.routes) {
 			encoded.form, encoded.baseSequence, encoded.routes = formDelta, baseSequence, delta
@@ -156,5 +174,5 @@ func (a *announcement) encodeFrom(baseSequence uint64) record {
 }
 
 func (a *announcement) encodeSummary() record {
-	return record{site: a.site, sequence: a.sequence, form: formSummary}
+	return record{origin: a.origin, sequence: a.sequence, form: formSummary}
 }

@@ -64,16 +64,16 @@ func newPrefix(index int) netip.Prefix {
 
 // newRoutes returns the prefixes with the indexes from firstIndex up to endIndex, exclusive.
 func newRoutes(firstIndex, endIndex int) rib.Set {
-	var routes []rib.Route
+	var routes []netip.Prefix
 	for index := firstIndex; index < endIndex; index++ {
-		routes = append(routes, rib.Route{Prefix: newPrefix(index)})
+		routes = append(routes, newPrefix(index))
 	}
-	return rib.NewSet(routes)
+	return rib.NewSet(routes...)
 }
 
 func (f *fixture) announce(site mesh.SiteID, routes rib.Set) {
 	f.announced[site] = routes
-	f.getNode(site).Speaker().SetLocalRoutes(f.Now, routes)
+	f.getNode(site).Speaker().SetLocalRoutes(f.Now, mesh.DefaultSegment, routes)
 }
 
 // listSites returns the sites to which node routes the prefix with index.
@@ -86,8 +86,8 @@ func listSites(node *gatewaytest.Node, index int) []mesh.SiteID {
 func (f *fixture) hasAnnouncedRoutes(node *gatewaytest.Node) bool {
 	table, expectedCount, actualCount := node.RouteTable(), 0, 0
 	for site, routes := range f.announced {
-		for route := range routes.All() {
-			if expectedCount++; !table.OwnsAddress(site, route.Prefix.Addr()) {
+		for prefix := range routes.All() {
+			if expectedCount++; !table.OwnsAddress(site, prefix.Addr()) {
 				return false
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -14,6 +15,9 @@ const (
 	updateInterval = 100 * time.Millisecond
 	// maxUpdateSize bounds the routes in one update, beyond its first record. The others go as summaries, which the neighbor requests.
 	maxUpdateSize = 1 << 20
+	// maxSignedRecordCount bounds the signatures that one update makes its receiver verify, to about 15 ms of its core.
+	// A sender makes summaries of the other records, and a receiver treats them as such.
+	maxSignedRecordCount = 256
 	// ackDelayAllowance covers the time until a routine acknowledgement is read.
 	ackDelayAllowance = 60 * time.Millisecond
 	// unmeasuredRoundTrip is assumed without a live path.
@@ -42,8 +46,9 @@ const (
 
 // link synchronizes the database with one neighbor, in both directions.
 //
-// Invariant: the neighbor has, or has put in requests, every announcement whose change index is at most ackedCursor, or a
-// newer one. A neighbor for which that may be false, as after a restart, states a new epoch, which resets the cursor.
+// Invariant: the neighbor has, or has put in requests, every announcement in remoteSegments whose change index is at most
+// ackedCursor, or a newer one. A neighbor for which that may be false, as after a restart or when it needs
+// other segments, states a new epoch, which resets the cursor.
 type link struct {
 	site                    mesh.SiteID
 	localHold, remoteHold   linkHold
@@ -51,6 +56,8 @@ type link struct {
 	localEpoch, remoteEpoch uint32 // remoteEpoch is 0 until the neighbor's first hello
 	isReachable             bool   // at the last review of a link with a localHold
 	helloSerial             uint64 // Speaker.lastSerial at the neighbor's last hello
+
+	remoteSegments []mesh.SegmentID // those that the neighbor needs
 
 	hello retryTimer
 
@@ -109,6 +116,10 @@ func (s *Speaker) HandleMessage(now mesh.Time, site mesh.SiteID, data []byte) {
 		s.counters.RejectedAnnouncements++
 		return
 	}
+	if received.messageType == messageNotice {
+		s.handleNotice(site, &received)
+		return
+	}
 	l := s.linkBySite[site]
 	if l == nil && received.hold != holdNone && s.isEnabled {
 		l = s.addLink(site)
@@ -136,7 +147,7 @@ func (s *Speaker) handleHello(now mesh.Time, l *link, hello *message) {
 	l.remoteHold, l.remoteHoldExpiry, l.helloSerial = hello.hold, now.Add(temporaryHoldDuration), s.lastSerial
 	if hello.epoch != l.remoteEpoch {
 		l.resetCursor(hello.epoch)
-		if hello.digest == s.database.digest {
+		if l.remoteSegments = hello.segments; hello.digest == s.database.computeDigest(hello.segments) {
 			l.ackedCursor = s.database.cursor
 		}
 	}
@@ -155,6 +166,8 @@ func (s *Speaker) handleHello(now mesh.Time, l *link, hello *message) {
 		if l.hello = (retryTimer{}); l.localHold == holdTemporary {
 			l.hello.sendTime = now.Add(holdRenewalInterval)
 		}
+	} else if l.hello.sendTime == 0 {
+		s.scheduleHello(now, l) // A delayed hello has given the neighbor an earlier epoch, with its segments.
 	}
 }
 
@@ -167,7 +180,8 @@ func (s *Speaker) newHello(l *link, isReply bool) *message {
 	s.lastSerial++
 	return &message{
 		messageType: messageHello, serial: s.lastSerial, isReply: isReply,
-		epoch: l.localEpoch, echoedEpoch: l.remoteEpoch, digest: s.database.digest, hold: l.localHold,
+		epoch: l.localEpoch, echoedEpoch: l.remoteEpoch, hold: l.localHold,
+		segments: s.topology.segments, digest: s.database.computeDigest(s.topology.segments),
 	}
 }
 
@@ -185,7 +199,13 @@ func (s *Speaker) handleClose(now mesh.Time, l *link, serial uint64) {
 
 func (s *Speaker) handleUpdate(now mesh.Time, l *link, update *message) {
 	ack := message{messageType: messageAck, serial: update.serial, cursor: update.cursor}
+	signedCount := 0
 	for _, received := range update.records {
+		if received.form != formSummary {
+			if signedCount++; signedCount > maxSignedRecordCount {
+				received.form = formSummary
+			}
+		}
 		if needed, isNeeded := s.applyRecord(received, l.site); isNeeded {
 			ack.requests = append(ack.requests, needed)
 		}
@@ -280,7 +300,9 @@ func (s *Speaker) advanceUpdate(now mesh.Time, l *link) mesh.Time {
 	}
 	s.lastSerial++
 	l.sentSerial = s.lastSerial
-	l.pacer.recordEvent(now, updateInterval)
+	if len(records) < maxSignedRecordCount { // A longer one has nothing to gain from waiting for more changes.
+		l.pacer.recordEvent(now, updateInterval)
+	}
 	data := (&message{messageType: messageUpdate, serial: l.sentSerial, cursor: s.database.cursor, records: records}).encode()
 	if len(data) <= wire.MaxMessageSize {
 		s.transmit(now, l.site, &l.update, data)
@@ -296,24 +318,26 @@ func (s *Speaker) advanceUpdate(now mesh.Time, l *link) mesh.Time {
 // listRecords returns what the neighbor of l has requested, and what has changed since its cursor.
 // A change goes as a summary if the neighbor's present announcement is unknown, because it may have the new one from elsewhere.
 func (s *Speaker) listRecords(l *link) (records []record) {
-	routesSize := 0
+	routesSize, signedCount := 0, 0
 	addRecord := func(entry *announcement, baseSequence uint64, isBaseKnown bool) {
 		encoded := entry.encodeSummary()
-		if isBaseKnown && routesSize < maxUpdateSize {
+		if isBaseKnown && routesSize < maxUpdateSize && signedCount < maxSignedRecordCount {
 			encoded = entry.encodeFrom(baseSequence)
+			signedCount++
 		}
 		records, routesSize = append(records, encoded), routesSize+len(encoded.routes)
 	}
-	isAnswered := map[mesh.SiteID]bool{}
+	isAnswered := map[rib.Origin]bool{}
 	for _, needed := range l.requests {
-		if entry := s.database.entries[needed.site]; entry != nil && entry.sequence > needed.sequence && !isAnswered[needed.site] {
-			isAnswered[needed.site] = true
+		if entry := s.database.entries[needed.origin]; entry != nil && entry.sequence > needed.sequence && !isAnswered[needed.origin] {
+			isAnswered[needed.origin] = true
 			addRecord(entry, needed.sequence, true)
 		}
 	}
 	for entry := range s.database.iterateChangesSince(l.ackedCursor) {
+		_, isNeeded := slices.BinarySearch(l.remoteSegments, entry.origin.Segment)
 		// The neighbor has what it sent itself, unless it has lost its state since, in which case its cursor is 0.
-		if !isAnswered[entry.site] && (entry.source != l.site || l.ackedCursor == 0) {
+		if isNeeded && !isAnswered[entry.origin] && (entry.source != l.site || l.ackedCursor == 0) {
 			baseSequence, isBaseKnown := entry.findSequenceAt(l.ackedCursor)
 			addRecord(entry, baseSequence, isBaseKnown && l.ackedCursor > 0)
 		}

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -13,13 +15,15 @@ import (
 
 // Each message starts with its type and a serial number. Integers without a size are varints.
 //
-//	hello:   epoch (4), echoed epoch (4), digest (8), hold (1), whether it is a reply (1)
-//	close:   nothing more
-//	update:  cursor, records
-//	ack:     cursor, requests
-//	record:  site, sequence number, form (1), and unless the form is formSummary:
-//	         base sequence number as its distance below (only in formDelta), signature (64), length, rib.Set
-//	request: site, the sequence number that the requester has, or 0
+//	hello:    epoch (4), echoed epoch (4), digest (8), hold (1), whether it is a reply (1), the segments that its sender needs
+//	close:    nothing more
+//	update:   cursor, records
+//	ack:      cursor, requests
+//	notice:   segment, sequence number, rib.Set
+//	record:   origin, sequence number, form (1), and unless the form is formSummary:
+//	          base sequence number as its distance below (only in formDelta), signature (64), length, rib.Set
+//	request:  origin, the sequence number that the requester has, or 0
+//	origin:   site, segment
 //
 // A close and an ack have the serial number of the message that they answer.
 const (
@@ -27,6 +31,7 @@ const (
 	messageClose
 	messageUpdate
 	messageAck
+	messageNotice
 )
 
 // message is the union of all types.
@@ -38,6 +43,11 @@ type message struct {
 	digest             uint64
 	hold               linkHold
 	isReply            bool
+
+	segments []mesh.SegmentID // ascending; a notice has exactly one
+
+	sequence  uint64 // of the first announcement that lacks withdrawn
+	withdrawn rib.Set
 
 	cursor   uint64
 	records  []record
@@ -52,9 +62,9 @@ const (
 	formDelta
 )
 
-// record carries the announcement of site with sequence. Its signature covers the whole set, whatever its form.
+// record carries the announcement of origin with sequence. Its signature covers the whole set, whatever its form.
 type record struct {
-	site         mesh.SiteID
+	origin       rib.Origin
 	sequence     uint64
 	form         recordForm
 	baseSequence uint64  // of formDelta
@@ -62,9 +72,9 @@ type record struct {
 	signature    [ed25519.SignatureSize]byte
 }
 
-// request asks for the newest announcement of site, as a delta from sequence if possible.
+// request asks for the newest announcement of origin, as a delta from sequence if possible.
 type request struct {
-	site     mesh.SiteID
+	origin   rib.Origin
 	sequence uint64
 }
 
@@ -80,17 +90,27 @@ func (m *message) encode() []byte {
 	case messageUpdate, messageAck:
 		data = binary.AppendUvarint(data, m.cursor)
 	}
+	for _, segment := range m.segments {
+		data = binary.AppendUvarint(data, uint64(segment))
+	}
+	if m.messageType == messageNotice {
+		data = append(binary.AppendUvarint(data, m.sequence), m.withdrawn...)
+	}
 	for index := range m.records {
 		data = m.records[index].appendEncoding(data)
 	}
 	for _, entry := range m.requests {
-		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(entry.site)), entry.sequence)
+		data = binary.AppendUvarint(appendOrigin(data, entry.origin), entry.sequence)
 	}
 	return data
 }
 
+func appendOrigin(data []byte, id rib.Origin) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(id.Site)), uint64(id.Segment))
+}
+
 func (r *record) appendEncoding(data []byte) []byte {
-	data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(r.site)), r.sequence), byte(r.form))
+	data = append(binary.AppendUvarint(appendOrigin(data, r.origin), r.sequence), byte(r.form))
 	if r.form == formSummary {
 		return data
 	}
@@ -108,10 +128,18 @@ func parseMessage(data []byte) (m message, err error) {
 	case messageHello:
 		m.epoch, m.echoedEpoch, m.digest = reader.ReadUint32(), reader.ReadUint32(), reader.ReadUint64()
 		m.hold, m.isReply = linkHold(reader.ReadUint8()), reader.ReadUint8() != 0
-		if m.epoch == 0 || m.hold > holdPermanent {
-			return m, fmt.Errorf("%w: hello with epoch %d and hold %d", wire.ErrMalformed, m.epoch, m.hold)
+		for reader.Len() > 0 && len(m.segments) <= config.MaxSegmentCount {
+			m.segments = append(m.segments, readSegmentID(&reader))
+		}
+		if m.epoch == 0 || m.hold > holdPermanent || reader.Len() > 0 || !slices.IsSorted(m.segments) {
+			return m, fmt.Errorf("%w: hello with epoch %d, hold %d and segments %v", wire.ErrMalformed, m.epoch, m.hold, m.segments)
 		}
 	case messageClose:
+	case messageNotice:
+		m.segments, m.sequence = []mesh.SegmentID{readSegmentID(&reader)}, reader.ReadUvarint()
+		if m.withdrawn, err = rib.ParseSet(reader.ReadBytes(reader.Len())); err != nil {
+			return m, err
+		}
 	case messageUpdate:
 		for m.cursor = reader.ReadUvarint(); reader.Len() > 0; {
 			parsed, err := readRecord(&reader)
@@ -122,7 +150,7 @@ func parseMessage(data []byte) (m message, err error) {
 		}
 	case messageAck:
 		for m.cursor = reader.ReadUvarint(); reader.Len() > 0; {
-			m.requests = append(m.requests, request{readSiteID(&reader), reader.ReadUvarint()})
+			m.requests = append(m.requests, request{readOrigin(&reader), reader.ReadUvarint()})
 		}
 	default:
 		return m, fmt.Errorf("%w: unknown route message type %#x", wire.ErrMalformed, m.messageType)
@@ -130,13 +158,17 @@ func parseMessage(data []byte) (m message, err error) {
 	return m, reader.Err()
 }
 
-// readSiteID maps a value beyond the range of IDs to one that no site has.
-func readSiteID(reader *wire.Reader) mesh.SiteID {
-	return mesh.SiteID(min(reader.ReadUvarint(), math.MaxUint32))
+// readOrigin maps a value beyond the range of IDs to one that no site has.
+func readOrigin(reader *wire.Reader) rib.Origin {
+	return rib.Origin{Site: mesh.SiteID(min(reader.ReadUvarint(), math.MaxUint32)), Segment: readSegmentID(reader)}
+}
+
+func readSegmentID(reader *wire.Reader) mesh.SegmentID {
+	return mesh.SegmentID(min(reader.ReadUvarint(), uint64(rib.NoSegment)))
 }
 
 func readRecord(reader *wire.Reader) (r record, err error) {
-	r.site, r.sequence, r.form = readSiteID(reader), reader.ReadUvarint(), recordForm(reader.ReadUint8())
+	r.origin, r.sequence, r.form = readOrigin(reader), reader.ReadUvarint(), recordForm(reader.ReadUint8())
 	if r.form == formSummary {
 		return r, nil
 	}

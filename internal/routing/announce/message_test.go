@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,22 +17,23 @@ import (
 )
 
 func newTestSet(prefixes ...string) rib.Set {
-	var routes []rib.Route
+	var routes []netip.Prefix
 	for _, text := range prefixes {
-		routes = append(routes, rib.Route{Prefix: netip.MustParsePrefix(text)})
+		routes = append(routes, netip.MustParsePrefix(text))
 	}
-	return rib.NewSet(routes)
+	return rib.NewSet(routes...)
 }
 
 func FuzzParseMessage(f *testing.F) {
 	routes := newTestSet("10.1.0.0/16", "fd00::/48")
 	for _, m := range []message{
-		{messageType: messageHello, serial: 1, epoch: 2, echoedEpoch: 3, digest: 4, hold: holdPermanent, isReply: true},
+		{messageType: messageHello, serial: 1, epoch: 2, echoedEpoch: 3, digest: 4, hold: holdPermanent, isReply: true, segments: []mesh.SegmentID{0, 300}},
+		{messageType: messageNotice, segments: []mesh.SegmentID{1}, sequence: 2, withdrawn: routes},
 		{messageType: messageClose, serial: 1},
-		{messageType: messageAck, serial: 1, cursor: 2, requests: []request{{3, 4}}},
+		{messageType: messageAck, serial: 1, cursor: 2, requests: []request{{rib.Origin{Site: 3, Segment: 300}, 4}}},
 		{messageType: messageUpdate, serial: 1, cursor: 2, records: []record{
-			{site: 1, sequence: 2}, {site: 2, sequence: 3, form: formFull, routes: routes},
-			{site: 3, sequence: 4, form: formDelta, baseSequence: 1, routes: routes},
+			{origin: rib.Origin{Site: 1}, sequence: 2}, {origin: rib.Origin{Site: 2}, sequence: 3, form: formFull, routes: routes},
+			{origin: rib.Origin{Site: 3}, sequence: 4, form: formDelta, baseSequence: 1, routes: routes},
 		}},
 	} {
 		if parsed, err := parseMessage(m.encode()); err != nil || !reflect.DeepEqual(parsed, m) {
@@ -52,8 +54,8 @@ func TestOnlyNewerSignedAnnouncementsApply(t *testing.T) {
 	active := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=100.0.0.0/8")
 	first, second := newTestSet("100.1.0.0/16"), newTestSet("100.2.0.0/16")
 	sign := func(signer mesh.SiteID, sequence uint64, routes rib.Set) record {
-		signature := ed25519.Sign(configtest.SiteKey(signer).SigningKey(), encodeStatement(active.MeshID, 6, sequence, routes))
-		return record{site: 6, sequence: sequence, form: formFull, routes: routes, signature: [ed25519.SignatureSize]byte(signature)}
+		signature := ed25519.Sign(configtest.SiteKey(signer).SigningKey(), encodeStatement(active.MeshID, rib.Origin{Site: 6}, sequence, routes))
+		return record{origin: rib.Origin{Site: 6}, sequence: sequence, form: formFull, routes: routes, signature: [ed25519.SignatureSize]byte(signature)}
 	}
 	modify := func(signed record, change func(*record)) record {
 		change(&signed)
@@ -62,9 +64,9 @@ func TestOnlyNewerSignedAnnouncementsApply(t *testing.T) {
 	toDelta := func(baseSequence uint64, delta rib.Set) func(*record) {
 		return func(r *record) { r.form, r.baseSequence, r.routes = formDelta, baseSequence, delta }
 	}
-	oversized := make([]rib.Route, MaxRouteCount+1)
+	oversized := make([]netip.Prefix, MaxRouteCount+1)
 	for index := range oversized {
-		oversized[index].Prefix = netip.PrefixFrom(netip.AddrFrom4([4]byte{100, byte(index >> 16), byte(index >> 8), byte(index)}), 32)
+		oversized[index] = netip.PrefixFrom(netip.AddrFrom4([4]byte{100, byte(index >> 16), byte(index >> 8), byte(index)}), 32)
 	}
 	for name, testCase := range map[string]struct {
 		received       record
@@ -79,12 +81,12 @@ func TestOnlyNewerSignedAnnouncementsApply(t *testing.T) {
 		"altered sequence":       {modify(sign(6, 9, second), func(r *record) { r.sequence = 11 }), first},
 		"altered delta":          {modify(sign(6, 11, second), toDelta(10, second)), first},
 		"delta of unknown base":  {modify(sign(6, 11, second), toDelta(8, first.Toggle(second))), first},
-		"beyond the route limit": {sign(6, 11, rib.NewSet(oversized)), first},
+		"beyond the route limit": {sign(6, 11, rib.NewSet(oversized...)), first},
 	} {
 		s := New(1, Options{Site: 7, Config: active, RIB: rib.New(active), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
 		s.applyRecord(sign(6, 10, first), 1)
-		if s.applyRecord(testCase.received, 1); s.database.getRoutes(6) != testCase.expectedRoutes {
-			t.Errorf("%s: routes %x, expected %x", name, s.database.getRoutes(6), testCase.expectedRoutes)
+		if s.applyRecord(testCase.received, 1); s.database.getRoutes(rib.Origin{Site: 6}) != testCase.expectedRoutes {
+			t.Errorf("%s: routes %x, expected %x", name, s.database.getRoutes(rib.Origin{Site: 6}), testCase.expectedRoutes)
 		}
 	}
 }
@@ -122,5 +124,51 @@ func TestPeersOfEarlierReleaseGetNoMessage(t *testing.T) {
 		if (network.sentCount > 0) != (level == config.LevelRoutes) {
 			t.Errorf("%d messages went to peers of feature level %d", network.sentCount, level)
 		}
+	}
+}
+
+// answerNetwork keeps the last answer.
+type answerNetwork struct {
+	levelNetwork
+	answer []byte
+}
+
+func (n *answerNetwork) SendToSite(_ mesh.Time, _ mesh.SiteID, _ mesh.Urgency, data []byte) {
+	n.answer = data
+}
+func (n *answerNetwork) SendReliable(_ mesh.Time, _ mesh.SiteID, data []byte) { n.answer = data }
+
+func TestOneUpdateCostsABoundedNumberOfSignatures(t *testing.T) {
+	const siteCount = maxSignedRecordCount + 50
+	inventory, update := configtest.NewInventoryWithAddressSpace(siteCount), message{messageType: messageUpdate, serial: 2, cursor: siteCount}
+	for index := range inventory.Sites {
+		inventory.Sites[index].PermittedPrefixes = []netip.Prefix{netip.MustParsePrefix("100.0.0.0/8")}
+	}
+	active, err := config.NewGenesis(inventory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for site := range active.Sites() {
+		signed := record{origin: rib.Origin{Site: site.ID}, sequence: 1, form: formFull, routes: newTestSet("100.1.0.0/16")}
+		copy(signed.signature[:], ed25519.Sign(configtest.SiteKey(site.ID).SigningKey(), encodeStatement(active.MeshID, signed.origin, 1, signed.routes)))
+		update.records = append(update.records, signed)
+	}
+	network := new(answerNetwork)
+	s := New(1, Options{Site: 7, Config: active, RIB: rib.New(active), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
+	s.HandleMessage(1, 1, (&message{messageType: messageHello, serial: 1, epoch: 1, hold: holdPermanent}).encode())
+	s.HandleMessage(1, 1, update.encode())
+	if ack, err := parseMessage(network.answer); err != nil || len(s.database.entries) != maxSignedRecordCount || len(ack.requests) != 50 {
+		t.Errorf("%d announcements and %d requests with error %v, expected %d and 50", len(s.database.entries), len(ack.requests), err, maxSignedRecordCount)
+	}
+
+	// A sender stays within the limit, and its summaries make the neighbor request the rest.
+	s.HandleMessage(1, 1, (&message{messageType: messageUpdate, serial: 3, records: update.records[maxSignedRecordCount:]}).encode())
+	neighbor := &link{site: 2}
+	for _, entry := range update.records {
+		neighbor.requests = append(neighbor.requests, request{origin: entry.origin})
+	}
+	records := s.listRecords(neighbor)
+	if index := slices.IndexFunc(records, func(r record) bool { return r.form == formSummary }); index != maxSignedRecordCount || len(records) != siteCount {
+		t.Errorf("%d records with the first summary at index %d, expected %d and %d", len(records), index, siteCount, maxSignedRecordCount)
 	}
 }

@@ -52,7 +52,7 @@ func TestRoutesSpreadAndThenCostNothing(t *testing.T) {
 
 func TestMeshWithoutPermittedPrefixesSendsNothing(t *testing.T) {
 	f := newFixture(t, configtest.NewInventoryWithAddressSpace(7))
-	f.getNode(6).Speaker().SetLocalRoutes(f.Now, newRoutes(0, 10))
+	f.getNode(6).Speaker().SetLocalRoutes(f.Now, mesh.DefaultSegment, newRoutes(0, 10))
 	f.waitForConvergence(0)
 	if f.RunFor(10 * time.Second); f.countSentBytes() != 0 {
 		t.Errorf("%d bytes were sent, expected 0", f.countSentBytes())
@@ -187,8 +187,8 @@ func (f *fixture) applyEdit(operations string) {
 
 func TestOnlyPermittedRoutesAreUsed(t *testing.T) {
 	f := newFixture(t, newInventory(8))
-	foreignRoutes := rib.NewSet([]rib.Route{{Prefix: netip.MustParsePrefix("10.0.7.0/25")}, {Prefix: netip.MustParsePrefix("100.0.0.0/7")}})
-	f.getNode(6).Speaker().SetLocalRoutes(f.Now, newRoutes(0, 8).Toggle(foreignRoutes))
+	foreignRoutes := rib.NewSet(netip.MustParsePrefix("10.0.7.0/25"), netip.MustParsePrefix("100.0.0.0/7"))
+	f.getNode(6).Speaker().SetLocalRoutes(f.Now, mesh.DefaultSegment, newRoutes(0, 8).Toggle(foreignRoutes))
 	f.announced[6] = newRoutes(0, 8)
 	f.waitForConvergence(spreadTimeout)
 	if actual, expected := f.getNode(6).Speaker().CountLocalRoutes(), (announce.LocalCounts{Announced: 8, NotPermitted: 2}); actual != expected {
@@ -200,7 +200,7 @@ func TestOnlyPermittedRoutesAreUsed(t *testing.T) {
 	f.applyEdit("update site site-6 permitted_prefixes=100.0.0.0/24")
 	f.announced[6] = newRoutes(0, 4)
 	f.waitForConvergence(0)
-	if actual, expected := f.getNode(7).Routes().CountRoutes(6), (rib.RouteCounts{Accepted: 4, Refused: 4}); actual != expected {
+	if actual, expected := f.getNode(7).Routes().CountRoutes(rib.Origin{Site: 6}), (rib.RouteCounts{Accepted: 4, Refused: 4}); actual != expected {
 		t.Errorf("counts %+v, expected %+v", actual, expected)
 	}
 	f.applyEdit("update site site-6 !permitted_prefixes")
@@ -237,7 +237,7 @@ func TestRoutesBeyondLimitDisplaceNone(t *testing.T) {
 	f.setKilled(true, 3, 4, 5)
 	f.announce(6, newRoutes(10, announce.MaxRouteCount+5))
 	f.RunFor(time.Second)
-	f.getNode(6).Speaker().SetLocalRoutes(f.Now, newRoutes(0, announce.MaxRouteCount+5))
+	f.getNode(6).Speaker().SetLocalRoutes(f.Now, mesh.DefaultSegment, newRoutes(0, announce.MaxRouteCount+5))
 	f.announced[6] = f.announced[6].Toggle(newRoutes(0, 5))
 	f.RunFor(2 * time.Second)
 	f.waitForConvergence(0)
@@ -343,7 +343,7 @@ func (c *promiseChecker) runFor(duration time.Duration) {
 
 func (c *promiseChecker) checkGeneration(node *gatewaytest.Node, site mesh.SiteID, newest int) {
 	hasRoute := func(offset int) bool { return slices.Contains(listSites(node, 1000*int(site)+offset), site) }
-	generation, routeCount := c.seen[node.Gateway][site], node.Routes().CountRoutes(site).Accepted
+	generation, routeCount := c.seen[node.Gateway][site], node.Routes().CountRoutes(rib.Origin{Site: site}).Accepted
 	if generation == 0 && routeCount == 0 {
 		return
 	}

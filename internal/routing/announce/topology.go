@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // A branch holds one link, to its first reachable home relay, and a relay holds links to the next relays in ID order.
@@ -40,7 +41,8 @@ type topology struct {
 	upstreamTime   mesh.Time // when an upstream site was last reachable
 	completeTime   mesh.Time // when no neighbor of a relay was last missing
 	fallbacks      [fallbackCount]fallback
-	heldSites      []mesh.SiteID // those with a localHold
+	heldSites      []mesh.SiteID    // those with a localHold
+	segments       []mesh.SegmentID // those whose announcements the gateway asks for
 }
 
 type fallback struct {
@@ -66,6 +68,22 @@ func (s *Speaker) reviewTopology(now mesh.Time) {
 		if l := s.linkBySite[site]; l != nil && !slices.Contains(t.heldSites, site) {
 			l.localHold, l.isReachable = holdNone, false
 			s.scheduleHello(now, l) // It is sent only if the neighbor holds the link.
+		}
+	}
+	s.selectSegments(now)
+}
+
+// selectSegments asks for the site's own segments, or for all while the gateway passes announcements on: as a relay, or on a temporary link.
+func (s *Speaker) selectSegments(now mesh.Time) {
+	site := s.options.Site
+	isTemporary := func(l *link) bool { return l.localHold == holdTemporary || l.remoteHold == holdTemporary }
+	if local := s.config.Site(site); local != nil && local.Relay || slices.ContainsFunc(s.links, isTemporary) {
+		site = 0
+	}
+	if segments := rib.ListSegments(s.config, site); !slices.Equal(segments, s.topology.segments) {
+		s.topology.segments = segments
+		for _, l := range s.links {
+			s.restartLink(now, l)
 		}
 	}
 }
@@ -150,7 +168,11 @@ func (s *Speaker) drawFallbackSite(now mesh.Time, index int) mesh.SiteID {
 // isReachable reports whether site has a live path, and runs a release that knows this protocol.
 func (s *Speaker) isReachable(now mesh.Time, site mesh.SiteID) bool {
 	_, _, isLive := s.options.Network.SelectControlPath(now, site, 0)
-	return isLive && s.options.Network.GetMaxFeatureLevel(site) >= config.LevelRoutes
+	return isLive && s.speaksProtocol(site)
+}
+
+func (s *Speaker) speaksProtocol(site mesh.SiteID) bool {
+	return s.options.Network.GetMaxFeatureLevel(site) >= config.LevelRoutes
 }
 
 // holdLink keeps the link to site, which it creates once site is reachable, and reports whether it is.

@@ -50,7 +50,9 @@ type Snapshot struct {
 }
 
 // IsReachable reports whether site, which must be installed and remote, is not known to be unreachable.
-func (s *Snapshot) IsReachable(site mesh.SiteID) bool { return s.isConnected && !s.silent.Contains(site) }
+func (s *Snapshot) IsReachable(site mesh.SiteID) bool {
+	return s.isConnected && !s.silent.Contains(site)
+}
 
 type siteState struct {
 	heardCount     uint8 // consecutive reviews, up to regularCount; it stays until a check starts

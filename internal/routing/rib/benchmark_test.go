@@ -21,11 +21,11 @@ func newSparsePrefix(firstOctet byte, index int) netip.Prefix {
 }
 
 func newLargeSet(routeCount int) rib.Set {
-	routes := make([]rib.Route, routeCount)
+	routes := make([]netip.Prefix, routeCount)
 	for index := range routes {
-		routes[index].Prefix = newSparsePrefix(100, index)
+		routes[index] = newSparsePrefix(100, index)
 	}
-	return rib.NewSet(routes)
+	return rib.NewSet(routes...)
 }
 
 // newLargeRIB has largeRouteCount static prefixes at 10,000 sites, and as many learned ones at site 1.
@@ -45,7 +45,7 @@ func newLargeRIB(b *testing.B) (*config.Config, *rib.RIB) {
 		b.Fatal(err)
 	}
 	routes := rib.New(genesis)
-	routes.SetAnnouncement(1, newLargeSet(largeRouteCount))
+	routes.SetAnnouncement(rib.Origin{Site: 1}, newLargeSet(largeRouteCount))
 	routes.Commit()
 	return genesis, routes
 }
@@ -82,7 +82,7 @@ func BenchmarkWithdrawal(b *testing.B) {
 	_, routes := newLargeRIB(b)
 	sets := [2]rib.Set{newLargeSet(largeRouteCount - 1), newLargeSet(largeRouteCount)}
 	for index := 0; b.Loop(); index++ {
-		routes.SetAnnouncement(1, sets[index%2])
+		routes.SetAnnouncement(rib.Origin{Site: 1}, sets[index%2])
 		routes.Commit()
 	}
 }

@@ -8,7 +8,9 @@
 package rib
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -18,29 +20,62 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+// Route is a prefix in a segment.
+type Route struct {
+	Prefix  netip.Prefix
+	Segment mesh.SegmentID
+}
+
+// Origin identifies one announcement: that of a site in a segment.
+type Origin struct {
+	Site    mesh.SiteID
+	Segment mesh.SegmentID
+}
+
+// Compare orders by site and then by segment.
+func (o Origin) Compare(other Origin) int {
+	return cmp.Or(cmp.Compare(o.Site, other.Site), cmp.Compare(o.Segment, other.Segment))
+}
+
+// IsPermitted reports whether o may announce prefix under active. No learned route takes addresses from a shared service.
+func (o Origin) IsPermitted(active *config.Config, prefix netip.Prefix) bool {
+	if !active.Site(o.Site).PermitsSegmentRoute(o.Segment, prefix) {
+		return false
+	}
+	if o.Segment == mesh.DefaultSegment || len(active.SharedServices()) == 0 {
+		return true
+	}
+	_, enclosing, _ := active.SegmentRoutes(o.Segment).LookupPrefixLPM(prefix)
+	return !active.IsSharedService(enclosing, o.Segment)
+}
+
 // RIB builds the Table of each segment. Only its method Table is safe for concurrent use.
 type RIB struct {
 	tables atomic.Pointer[tableSet]
 
+	site          mesh.SiteID // 0 selects all segments
 	config        *config.Config
-	announcements map[mesh.SiteID]announcement
+	announcements map[Origin]announcement
 	// overlaps holds the announcing sites of each route that is also static. For any other route, its destination lists exactly those.
 	overlaps map[Route][]mesh.SiteID
 	pending  map[mesh.SegmentID][]siteChange // for Commit
 }
 
-// tableSet is immutable once it is published.
+// tableSet is immutable once it is published. Its tables have the same configuration and the same learned services.
 type tableSet struct {
-	bySegment map[mesh.SegmentID]*Table // has mesh.DefaultSegment, and each segment that has had a learned route
-	empty     *Table                    // for all other segments
+	bySegment map[mesh.SegmentID]*Table // has the default segment and the site's others
+	empty     *Table                    // for the remaining segments
 }
+
+// NoSegment is the Segment of the empty table, which stands for every segment that the local site lacks.
+const NoSegment mesh.SegmentID = math.MaxUint16
 
 type announcement struct {
 	routes Set
-	counts RouteCounts
+	counts RouteCounts // zero in a segment without a table
 }
 
-// RouteCounts divides the routes that one site announces.
+// RouteCounts divides announced routes.
 type RouteCounts struct {
 	Accepted int
 	Refused  int // outside the site's permitted prefixes in the active version
@@ -53,34 +88,42 @@ type siteChange struct {
 	isAdded bool
 }
 
-// New returns a RIB with the static routes of active.
-func New(active *config.Config) *RIB {
-	r := &RIB{config: active, announcements: map[mesh.SiteID]announcement{}}
+// New returns a RIB with the static routes of all segments of active.
+func New(active *config.Config) *RIB { return NewForSite(active, 0) }
+
+// NewForSite is New for the segments that site has. The tables of the others are empty.
+func NewForSite(active *config.Config, site mesh.SiteID) *RIB {
+	r := &RIB{site: site, config: active}
 	r.rebuildTables()
 	return r
 }
 
-// Table returns the current table of segment, without a lock. The result is the same pointer until a route or the configuration changes.
-func (r *RIB) Table(segment mesh.SegmentID) *Table { return r.tables.Load().getTable(segment) }
-
-func (s *tableSet) getTable(segment mesh.SegmentID) *Table {
-	if table := s.bySegment[segment]; table != nil {
-		return table
+// ListSegments returns the segments of site in ascending order, or all segments if site is 0. The default one is always among them.
+func ListSegments(active *config.Config, site mesh.SiteID) []mesh.SegmentID {
+	segments := []mesh.SegmentID{mesh.DefaultSegment}
+	if site == 0 {
+		return slices.AppendSeq(segments, active.Segments())
 	}
-	return s.empty
+	return slices.Compact(append(segments, active.ListSiteSegments(site)...))
+}
+
+// Table returns the current table of segment, without a lock. The result is the same pointer until any route or the configuration changes.
+func (r *RIB) Table(segment mesh.SegmentID) *Table {
+	tables := r.tables.Load()
+	return cmp.Or(tables.bySegment[segment], tables.empty)
 }
 
 // Preview returns the table that segment would have under next, with the current announcements.
 func (r *RIB) Preview(next *config.Config, segment mesh.SegmentID) *Table {
-	previewed := &RIB{config: next, announcements: r.announcements}
+	previewed := &RIB{site: r.site, config: next, announcements: r.announcements}
 	previewed.rebuildTables()
 	return previewed.Table(segment)
 }
 
-// CountRoutes returns how many of the routes that site announces are in use.
-func (r *RIB) CountRoutes(site mesh.SiteID) RouteCounts { return r.announcements[site].counts }
+// CountRoutes returns how many of the routes of origin are in use.
+func (r *RIB) CountRoutes(origin Origin) RouteCounts { return r.announcements[origin].counts }
 
-// CountAllRoutes returns the sums of CountRoutes over all sites.
+// CountAllRoutes returns the sums of CountRoutes over all origins.
 func (r *RIB) CountAllRoutes() (total RouteCounts) {
 	for _, entry := range r.announcements {
 		total = RouteCounts{total.Accepted + entry.counts.Accepted, total.Refused + entry.counts.Refused}
@@ -92,40 +135,33 @@ func (r *RIB) CountAllRoutes() (total RouteCounts) {
 func (r *RIB) ListAnnouncingSites(route Route) []mesh.SiteID {
 	table := r.Table(route.Segment)
 	destination, _ := table.routes.Get(route.Prefix)
-	return r.listAnnouncingSites(table, route, destination)
+	return r.listAnnouncingSites(table, route.Prefix, destination)
 }
 
-// listAnnouncingSites takes the destination of route in table.
-func (r *RIB) listAnnouncingSites(table *Table, route Route, destination mesh.Destination) []mesh.SiteID {
-	if _, isStatic := findStaticRoute(table.Config, route); isStatic {
-		return r.overlaps[route]
+// listAnnouncingSites takes the destination of prefix in table.
+func (r *RIB) listAnnouncingSites(table *Table, prefix netip.Prefix, destination mesh.Destination) []mesh.SiteID {
+	if _, isStatic := table.GetStaticRoute(prefix); isStatic {
+		return r.overlaps[Route{prefix, table.Segment}]
 	}
 	return table.ListDestinationSites(destination)
 }
 
-// findStaticRoute relies on the inventory's prefixes being in the default segment.
-func findStaticRoute(version *config.Config, route Route) (mesh.Destination, bool) {
-	if route.Segment != mesh.DefaultSegment {
-		return mesh.Destination{}, false
+// SetAnnouncement replaces the routes of origin. It takes effect at the next Commit.
+// The routes that are not permitted, or are in a segment without a table, are kept aside for a later version.
+func (r *RIB) SetAnnouncement(origin Origin, routes Set) {
+	r.setAnnouncement(r.tables.Load(), origin, routes)
+}
+
+func (r *RIB) setAnnouncement(tables *tableSet, origin Origin, routes Set) {
+	entry := r.announcements[origin]
+	if tables.bySegment[origin.Segment] == nil {
+		entry.routes = routes
 	}
-	return version.StaticRoutes().Get(route.Prefix)
-}
-
-// IsPermitted reports whether site may announce route. The inventory has no other segment than the default one, so it permits none.
-func IsPermitted(site *config.Site, route Route) bool {
-	return route.Segment == mesh.DefaultSegment && site.PermitsRoute(route.Prefix)
-}
-
-// SetAnnouncement replaces the routes that site, which the active version must have, announces. It takes effect at the next Commit.
-// The routes outside the site's permitted prefixes are kept aside, because a later version may permit them.
-func (r *RIB) SetAnnouncement(site mesh.SiteID, routes Set) {
-	previous, entry := r.announcements[site], r.config.Site(site)
-	counts := previous.counts
-	for route, isAdded := range previous.routes.Compare(routes) {
-		counter := &counts.Refused
-		if IsPermitted(entry, route) {
-			counter = &counts.Accepted
-			r.pending[route.Segment] = append(r.pending[route.Segment], siteChange{route.Prefix, site, isAdded})
+	for prefix, isAdded := range entry.routes.Compare(routes) {
+		counter := &entry.counts.Refused
+		if origin.IsPermitted(r.config, prefix) {
+			counter = &entry.counts.Accepted
+			r.pending[origin.Segment] = append(r.pending[origin.Segment], siteChange{prefix, origin.Site, isAdded})
 		}
 		if isAdded {
 			*counter++
@@ -133,51 +169,63 @@ func (r *RIB) SetAnnouncement(site mesh.SiteID, routes Set) {
 			*counter--
 		}
 	}
-	if r.announcements[site] = (announcement{routes, counts}); routes == "" {
-		delete(r.announcements, site)
+	if r.announcements[origin] = (announcement{routes, entry.counts}); routes == "" {
+		delete(r.announcements, origin)
 	}
 }
 
 // Commit publishes the changes since the previous call.
 func (r *RIB) Commit() {
 	if len(r.pending) > 0 {
-		current := r.tables.Load()
-		r.publishChanges(&tableSet{maps.Clone(current.bySegment), current.empty})
+		r.publishChanges(r.copyTables(r.tables.Load()))
 	}
+}
+
+// copyTables returns a copy of current with the active configuration. The caller may modify it until it is published.
+func (r *RIB) copyTables(current *tableSet) *tableSet {
+	services := current.empty.learnedServices.Clone()
+	copyTable := func(table *Table) *Table {
+		next := *table
+		next.Config, next.learnedServices = r.config, services
+		return &next
+	}
+	tables := &tableSet{make(map[mesh.SegmentID]*Table, len(current.bySegment)), copyTable(current.empty)}
+	for segment, table := range current.bySegment {
+		tables.bySegment[segment] = copyTable(table)
+	}
+	return tables
 }
 
 // publishChanges applies the pending changes to tables, which no reader has yet.
 func (r *RIB) publishChanges(tables *tableSet) {
-	for segment, changes := range r.pending {
-		next := *tables.getTable(segment)
-		next.learnedServices = next.learnedServices.Clone()
+	for _, segment := range slices.Sorted(maps.Keys(r.pending)) {
+		next, changes := tables.bySegment[segment], r.pending[segment]
 		prefixes := make([]netip.Prefix, 0, len(changes))
 		next.routes = next.routes.Update(func(routes routetrie.Transaction) {
 			var sites []mesh.SiteID
 			for _, change := range changes {
-				route := Route{change.prefix, segment}
-				current, _ := routes.Get(route.Prefix)
-				sites = append(sites[:0], r.listAnnouncingSites(&next, route, current)...)
+				current, _ := routes.Get(change.prefix)
+				sites = append(sites[:0], r.listAnnouncingSites(next, change.prefix, current)...)
 				if index, _ := slices.BinarySearch(sites, change.site); change.isAdded {
 					sites = slices.Insert(sites, index, change.site)
 				} else {
 					sites = slices.Delete(sites, index, index+1)
 				}
-				r.putRoute(&next, routes, route, sites)
-				prefixes = append(prefixes, route.Prefix)
+				r.putRoute(next, routes, change.prefix, sites)
+				prefixes = append(prefixes, change.prefix)
 			}
 		})
 		next.changes = next.changes.appendBatch(prefixes)
-		tables.bySegment[segment] = &next
 	}
 	clear(r.pending)
 	r.tables.Store(tables)
 }
 
-// putRoute sets the destination of route from its announcing sites and the static route of next. It does not retain sites.
-func (r *RIB) putRoute(next *Table, routes routetrie.Transaction, route Route, sites []mesh.SiteID) {
-	previous, _ := routes.Get(route.Prefix)
-	destination, isStatic := findStaticRoute(next.Config, route)
+// putRoute sets the destination of prefix from its announcing sites and the static route of next. It does not retain sites.
+func (r *RIB) putRoute(next *Table, routes routetrie.Transaction, prefix netip.Prefix, sites []mesh.SiteID) {
+	route := Route{prefix, next.Segment}
+	previous, _ := routes.Get(prefix)
+	destination, isStatic := next.GetStaticRoute(prefix)
 	if delete(r.overlaps, route); isStatic && len(sites) > 0 {
 		r.overlaps[route] = slices.Clone(sites)
 	}
@@ -189,9 +237,9 @@ func (r *RIB) putRoute(next *Table, routes routetrie.Transaction, route Route, s
 	}
 	next.learnedServices.Release(previous)
 	if destination == (mesh.Destination{}) {
-		routes.Delete(route.Prefix)
+		routes.Delete(prefix)
 	} else {
-		routes.Insert(route.Prefix, destination)
+		routes.Insert(prefix, destination)
 	}
 }
 
@@ -206,47 +254,52 @@ func (r *RIB) SetConfig(next *config.Config) {
 	r.Commit()
 	r.config = next
 	current := r.tables.Load()
-	tables := &tableSet{map[mesh.SegmentID]*Table{}, &Table{Config: next, routes: current.empty.routes}}
-	for segment, table := range current.bySegment {
-		tables.bySegment[segment] = &Table{next, table.routes, table.learnedServices, table.changes}
-	}
-	before, after := current.getTable(mesh.DefaultSegment), tables.getTable(mesh.DefaultSegment)
-	after.learnedServices = after.learnedServices.Clone()
-	var prefixes []netip.Prefix
-	after.routes = after.routes.Update(func(routes routetrie.Transaction) {
-		for _, change := range next.ListRouteChanges(previous) {
-			route := Route{change.Prefix, mesh.DefaultSegment}
-			destination, _ := before.routes.Get(route.Prefix)
-			r.putRoute(after, routes, route, r.listAnnouncingSites(before, route, destination))
-			prefixes = append(prefixes, route.Prefix)
+	tables := r.copyTables(current)
+	for _, segment := range next.ListChangedSegments(previous) {
+		before, after := current.bySegment[segment], tables.bySegment[segment]
+		if before == nil {
+			continue
 		}
-	})
-	after.changes = after.changes.appendBatch(prefixes)
+		var prefixes []netip.Prefix
+		after.routes = after.routes.Update(func(routes routetrie.Transaction) {
+			for _, change := range next.ListSegmentRouteChanges(previous, segment) {
+				destination, _ := before.routes.Get(change.Prefix)
+				r.putRoute(after, routes, change.Prefix, r.listAnnouncingSites(before, change.Prefix, destination))
+				prefixes = append(prefixes, change.Prefix)
+			}
+		})
+		after.changes = after.changes.appendBatch(prefixes)
+	}
 	r.tables.Store(tables)
 }
 
-// canUpdateIncrementally reports whether there are learned routes to keep, and next differs only in ways that ListRouteChanges covers.
+// canUpdateIncrementally reports whether there are learned routes to keep, and next permits the same ones in the same tables.
 // The IDs of implicit services may differ between versions after a hash collision, so a change of those services also needs a rebuild.
 func (r *RIB) canUpdateIncrementally(next *config.Config) bool {
-	for id := range r.announcements {
-		if site := next.Site(id); site == nil || !slices.Equal(site.PermittedPrefixes, r.config.Site(id).PermittedPrefixes) {
+	for origin := range r.announcements {
+		before, after := r.config.Site(origin.Site), next.Site(origin.Site)
+		if after == nil || !slices.Equal(before.GetPermittedPrefixes(origin.Segment), after.GetPermittedPrefixes(origin.Segment)) {
 			return false
 		}
 	}
-	return len(r.announcements) > 0 && next.ImplicitServices().HasSameServices(r.config.ImplicitServices())
+	hasSharedServices := len(r.config.SharedServices())+len(next.SharedServices()) > 0
+	return len(r.announcements) > 0 && next.ImplicitServices().HasSameServices(r.config.ImplicitServices()) &&
+		slices.Equal(ListSegments(r.config, r.site), ListSegments(next, r.site)) &&
+		(!hasSharedServices || len(next.ListChangedSegments(r.config)) == 1)
 }
 
 // rebuildTables takes time in proportion to the learned routes.
 func (r *RIB) rebuildTables() {
+	static := &tableSet{map[mesh.SegmentID]*Table{}, NewStaticSegmentTable(r.config, NoSegment)}
+	for _, segment := range ListSegments(r.config, r.site) {
+		static.bySegment[segment] = NewStaticSegmentTable(r.config, segment)
+	}
 	announcements := r.announcements
-	r.announcements, r.overlaps, r.pending = map[mesh.SiteID]announcement{}, map[Route][]mesh.SiteID{}, map[mesh.SegmentID][]siteChange{}
-	for _, site := range slices.Sorted(maps.Keys(announcements)) {
-		if r.config.Site(site) != nil {
-			r.SetAnnouncement(site, announcements[site].routes)
+	r.announcements, r.overlaps, r.pending = map[Origin]announcement{}, map[Route][]mesh.SiteID{}, map[mesh.SegmentID][]siteChange{}
+	for _, origin := range slices.SortedFunc(maps.Keys(announcements), Origin.Compare) {
+		if r.config.Site(origin.Site) != nil {
+			r.setAnnouncement(static, origin, announcements[origin].routes)
 		}
 	}
-	r.publishChanges(&tableSet{
-		bySegment: map[mesh.SegmentID]*Table{mesh.DefaultSegment: NewStaticTable(r.config)},
-		empty:     &Table{Config: r.config, routes: routetrie.Trie{}.Update(func(routetrie.Transaction) {})},
-	})
+	r.publishChanges(r.copyTables(static))
 }

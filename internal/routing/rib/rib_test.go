@@ -17,28 +17,36 @@ import (
 
 var (
 	testPrefixes  = []string{"10.64.0.0/16", "10.64.1.0/24", "10.64.1.128/25", "10.64.2.0/24", "10.65.0.0/24", "172.16.0.0/24", "fd00:1::/48"}
+	testSegments  = []mesh.SegmentID{mesh.DefaultSegment, configtest.CardSegment, configtest.GuestSegment, 300}
 	testAddresses = []string{"10.64.0.1", "10.64.1.1", "10.64.1.129", "10.64.2.1", "10.65.0.1", "172.16.0.1", "fd00:1::1", "10.0.6.1"}
 )
+
+const localSite = 3
 
 // routeModel is the specification of a RIB, by exhaustive search.
 type routeModel struct {
 	config        *config.Config
-	announcements map[mesh.SiteID][]rib.Route
+	announcements map[rib.Origin][]netip.Prefix
 }
 
 // listSites returns the sites of the longest prefix that contains address.
 func (m *routeModel) listSites(segment mesh.SegmentID, address netip.Addr) (sites []mesh.SiteID) {
+	if !m.config.HasSegment(localSite, segment) {
+		return nil
+	}
 	for length := address.BitLen(); length >= 0 && len(sites) == 0; length-- {
 		prefix, _ := address.Prefix(length)
 		for service := range m.config.Services() {
-			if segment == mesh.DefaultSegment && slices.Contains(service.Prefixes, prefix) {
+			if slices.Contains(service.GetPrefixes(segment), prefix) {
 				return service.Sites
 			}
 		}
 		for site := range m.config.Sites() {
-			isPermitted := slices.ContainsFunc(site.PermittedPrefixes, func(p netip.Prefix) bool { return p.Contains(address) && p.Bits() <= length })
-			isAnnounced := isPermitted && slices.Contains(m.announcements[site.ID], rib.Route{Prefix: prefix, Segment: segment})
-			if segment == mesh.DefaultSegment && (slices.Contains(site.Prefixes, prefix) || isAnnounced) {
+			isPermitted := !m.isSharedService(segment, prefix) && slices.ContainsFunc(site.GetPermittedPrefixes(segment), func(p netip.Prefix) bool {
+				return p.Contains(address) && p.Bits() <= length
+			})
+			isAnnounced := isPermitted && slices.Contains(m.announcements[rib.Origin{Site: site.ID, Segment: segment}], prefix)
+			if slices.Contains(site.GetPrefixes(segment), prefix) || isAnnounced {
 				sites = append(sites, site.ID)
 			}
 		}
@@ -46,14 +54,26 @@ func (m *routeModel) listSites(segment mesh.SegmentID, address netip.Addr) (site
 	return sites
 }
 
-func (m *routeModel) checkTable(t *rapid.T, segment mesh.SegmentID, table *rib.Table) {
-	isShared := false
-	for _, destination := range table.IterateWithin(netip.Prefix{}) {
-		isShared = isShared || destination.Service != 0 && table.Service(destination.Service).IsImplicit()
+func (m *routeModel) isSharedService(segment mesh.SegmentID, prefix netip.Prefix) bool {
+	_, destination, _ := m.config.SegmentRoutes(segment).LookupPrefixLPM(prefix)
+	return m.config.IsSharedService(destination, segment)
+}
+
+func (m *routeModel) checkTables(t *rapid.T, routes *rib.RIB) {
+	isShared := m.config.ImplicitServices().Len() > 0
+	for _, segment := range testSegments {
+		table := routes.Table(segment)
+		m.checkTable(t, segment, table)
+		for _, destination := range table.IterateWithin(netip.Prefix{}) {
+			isShared = isShared || destination.Service != 0 && routes.Table(mesh.DefaultSegment).Service(destination.Service).IsImplicit()
+		}
 	}
-	if segment == mesh.DefaultSegment && table.HasImplicitServices() != isShared {
+	if routes.Table(mesh.DefaultSegment).HasImplicitServices() != isShared {
 		t.Fatalf("HasImplicitServices is %v, expected %v", !isShared, isShared)
 	}
+}
+
+func (m *routeModel) checkTable(t *rapid.T, segment mesh.SegmentID, table *rib.Table) {
 	for _, text := range testAddresses {
 		address := netip.MustParseAddr(text)
 		destination, _ := table.LookupDestination(address)
@@ -83,13 +103,13 @@ func checkChanges(t *rapid.T, previous, next *rib.Table) {
 
 func TestChangesOfALargeTableListOnlyTheirPrefixes(t *testing.T) {
 	routes := rib.New(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16"))
-	var announced []rib.Route
+	var announced []netip.Prefix
 	for index := range 10_000 {
-		announced = append(announced, rib.Route{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 64, byte(index >> 8), byte(index)}), 32)})
+		announced = append(announced, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 64, byte(index >> 8), byte(index)}), 32))
 	}
 	var tables []*rib.Table
 	for withdrawnCount := range 100 {
-		routes.SetAnnouncement(6, rib.NewSet(announced[withdrawnCount:]))
+		routes.SetAnnouncement(rib.Origin{Site: 6}, rib.NewSet(announced[withdrawnCount:]...))
 		routes.Commit()
 		tables = append(tables, routes.Table(mesh.DefaultSegment))
 	}
@@ -101,23 +121,22 @@ func TestChangesOfALargeTableListOnlyTheirPrefixes(t *testing.T) {
 }
 
 func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
-	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 8),
-		"update site site-6 route_preference=1 permitted_prefixes=10.64.0.0/16,fd00::/16;"+
-			"update site site-7 route_preference=1 permitted_prefixes=10.64.0.0/15,172.16.0.0/12; update site site-8 permitted_prefixes=10.64.1.0/24")
+	base := configtest.ApplyText(t, configtest.NewWithSegments(t, 8),
+		"update site site-6 route_preference=1 permitted_prefixes=10.64.0.0/16,fd00::/16 segments.cards.permitted_prefixes=10.0.0.0/8;"+
+			"update site site-7 segments.cards.permitted_prefixes=10.64.0.0/16 segments.guest.permitted_prefixes=10.0.0.0/8 "+
+			"route_preference=1 permitted_prefixes=10.64.0.0/15,172.16.0.0/12; update site site-8 permitted_prefixes=10.64.1.0/24")
 	sites, prefixes := rapid.SampledFrom([]mesh.SiteID{6, 7, 8}), rapid.SliceOfNDistinct(rapid.SampledFrom(testPrefixes), 1, 3, rapid.ID)
-	routes := rapid.SliceOf(rapid.Custom(func(r *rapid.T) rib.Route {
-		prefix := netip.MustParsePrefix(rapid.SampledFrom(testPrefixes).Draw(r, "prefix"))
-		return rib.Route{Prefix: prefix, Segment: rapid.SampledFrom([]mesh.SegmentID{0, 0, 300}).Draw(r, "segment")}
-	}))
+	routes := rapid.SliceOf(rapid.Map(rapid.SampledFrom(testPrefixes), netip.MustParsePrefix))
 	rapid.Check(t, func(r *rapid.T) {
-		actual, model := rib.New(base), routeModel{base, map[mesh.SiteID][]rib.Route{}}
+		actual, model := rib.NewForSite(base, localSite), routeModel{base, map[rib.Origin][]netip.Prefix{}}
 		earlierTables := []*rib.Table{actual.Table(mesh.DefaultSegment)}
 		r.Repeat(map[string]func(*rapid.T){
 			"announce": func(r *rapid.T) {
 				for _, site := range rapid.SliceOfN(sites, 1, 3).Draw(r, "sites") {
 					if model.config.Site(site) != nil {
-						model.announcements[site] = routes.Draw(r, "routes")
-						actual.SetAnnouncement(site, rib.NewSet(model.announcements[site]))
+						origin := rib.Origin{Site: site, Segment: rapid.SampledFrom(testSegments).Draw(r, "segment")}
+						model.announcements[origin] = routes.Draw(r, "routes")
+						actual.SetAnnouncement(origin, rib.NewSet(model.announcements[origin]...))
 					}
 				}
 				actual.Commit()
@@ -127,6 +146,9 @@ func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 				text := rapid.SampledFrom([]string{
 					"update " + site + " prefixes=" + list, "update " + site + " !prefixes", "update " + site + " permitted_prefixes=" + list,
 					"set service other sites=site-1,site-3 prefixes=" + list, "delete service other", "set policy other priority=1", "delete site site-8",
+					"update " + site + " segments.cards.prefixes=" + list, "update " + site + " segments.cards.permitted_prefixes=" + list,
+					"update site site-3 !segments.guest", "update site site-3 segments.guest.prefixes=10.0.3.0/24",
+					"set service other sites=site-1 shared_with=cards prefixes=" + list, "update service service-1 !shared_with",
 				}).Draw(r, "edit")
 				if next, err := model.config.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, text)}); err == nil {
 					earlierModel, earlierTable := model, actual.Table(mesh.DefaultSegment)
@@ -137,9 +159,7 @@ func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 				}
 			},
 			"": func(r *rapid.T) {
-				for _, segment := range []mesh.SegmentID{0, 1, 300} {
-					model.checkTable(r, segment, actual.Table(segment))
-				}
+				model.checkTables(r, actual)
 				earlierTables = append(earlierTables, actual.Table(mesh.DefaultSegment))
 				checkChanges(r, rapid.SampledFrom(earlierTables).Draw(r, "earlier table"), actual.Table(mesh.DefaultSegment))
 			},
@@ -148,22 +168,22 @@ func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 }
 
 func newSet(prefixes ...string) rib.Set {
-	routes := make([]rib.Route, len(prefixes))
+	routes := make([]netip.Prefix, len(prefixes))
 	for index, text := range prefixes {
-		routes[index].Prefix = netip.MustParsePrefix(text)
+		routes[index] = netip.MustParsePrefix(text)
 	}
-	return rib.NewSet(routes)
+	return rib.NewSet(routes...)
 }
 
 func TestRoutesOutsidePermittedPrefixesAreCounted(t *testing.T) {
 	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16,fd00::/16")
 	routes := rib.New(base)
-	routes.SetAnnouncement(6, newSet("10.64.0.0/16", "10.64.9.0/24", "fd00:1::/48", "10.64.0.0/15", "10.0.7.0/25", "::/0"))
-	if actual, expected := routes.CountRoutes(6), (rib.RouteCounts{Accepted: 3, Refused: 3}); actual != expected {
+	routes.SetAnnouncement(rib.Origin{Site: 6}, newSet("10.64.0.0/16", "10.64.9.0/24", "fd00:1::/48", "10.64.0.0/15", "10.0.7.0/25", "::/0"))
+	if actual, expected := routes.CountRoutes(rib.Origin{Site: 6}), (rib.RouteCounts{Accepted: 3, Refused: 3}); actual != expected {
 		t.Errorf("counts %+v, expected %+v", actual, expected)
 	}
 	routes.SetConfig(configtest.ApplyText(t, base, "update site site-6 permitted_prefixes=10.64.9.0/24"))
-	if actual, expected := routes.CountRoutes(6), (rib.RouteCounts{Accepted: 1, Refused: 5}); actual != expected {
+	if actual, expected := routes.CountRoutes(rib.Origin{Site: 6}), (rib.RouteCounts{Accepted: 1, Refused: 5}); actual != expected {
 		t.Errorf("counts after the edit %+v, expected %+v", actual, expected)
 	}
 }
@@ -185,8 +205,8 @@ func TestPlannedSiteYieldsToEnclosingRoute(t *testing.T) {
 func TestLookupDoesNotAllocate(t *testing.T) {
 	routes := rib.New(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7),
 		"update site site-6 permitted_prefixes=10.64.0.0/16; update site site-7 permitted_prefixes=10.64.0.0/16"))
-	routes.SetAnnouncement(6, newSet("10.64.1.0/24"))
-	routes.SetAnnouncement(7, newSet("10.64.1.0/24"))
+	routes.SetAnnouncement(rib.Origin{Site: 6}, newSet("10.64.1.0/24"))
+	routes.SetAnnouncement(rib.Origin{Site: 7}, newSet("10.64.1.0/24"))
 	routes.Commit()
 	address, isOwned := netip.MustParseAddr("10.64.1.1"), false
 	if count := testing.AllocsPerRun(10, func() { isOwned = routes.Table(mesh.DefaultSegment).OwnsAddress(7, address) }); count != 0 || !isOwned {
@@ -194,19 +214,51 @@ func TestLookupDoesNotAllocate(t *testing.T) {
 	}
 }
 
+func TestSetOperationsMatchThoseOfLists(t *testing.T) {
+	var all []netip.Prefix
+	for index := range 300 {
+		all = append(all, netip.PrefixFrom(netip.AddrFrom4([4]byte{24, 24, byte(index / 2), byte(index % 2 * 24)}), 24+index%2*8),
+			netip.PrefixFrom(netip.AddrFrom16([16]byte{0xfd, byte(index >> 8), byte(index)}), 24+index%3*20))
+	}
+	all = slices.Collect(rib.NewSet(all...).All())
+	// Ranges give the long runs that the merge skips in blocks.
+	ranges := rapid.SliceOfN(rapid.Custom(func(r *rapid.T) []netip.Prefix {
+		rest := all[rapid.IntRange(0, len(all)).Draw(r, "first index"):]
+		return rest[:rapid.IntRange(0, len(rest)).Draw(r, "length")]
+	}), 0, 5)
+	rapid.Check(t, func(r *rapid.T) {
+		leftList, rightList := slices.Concat(ranges.Draw(r, "left")...), slices.Concat(ranges.Draw(r, "right")...)
+		left, right := rib.NewSet(leftList...), rib.NewSet(rightList...)
+		var onlyLeft, onlyRight []netip.Prefix
+		for prefix, isAdded := range left.Compare(right) {
+			if isAdded {
+				onlyRight = append(onlyRight, prefix)
+			} else {
+				onlyLeft = append(onlyLeft, prefix)
+			}
+		}
+		expectedLeft := left.Filter(func(prefix netip.Prefix) bool { return !slices.Contains(rightList, prefix) })
+		expectedRight := right.Filter(func(prefix netip.Prefix) bool { return !slices.Contains(leftList, prefix) })
+		if rib.NewSet(onlyLeft...) != expectedLeft || rib.NewSet(onlyRight...) != expectedRight || left.Subtract(right) != expectedLeft ||
+			left.Toggle(right) != rib.NewSet(slices.Concat(onlyLeft, onlyRight)...) || left.Union(right) != rib.NewSet(slices.Concat(leftList, rightList)...) {
+			r.Fatalf("wrong result for the sets %x and %x", left, right)
+		}
+	})
+}
+
 func FuzzParseSet(f *testing.F) {
 	f.Add([]byte(newSet(testPrefixes...)))
 	f.Add([]byte(newSet("0.0.0.0/0", "::/0", "192.0.2.1/32", "2001:db8::1/128")))
 	f.Add([]byte{24, 10, 0})
-	f.Add([]byte{8, 10, 0x80, 0x80, 0x04})
-	f.Add([]byte{7, 11, 0})
+	f.Add([]byte{8, 10, 8, 9})
+	f.Add([]byte{7, 11})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		set, err := rib.ParseSet(data)
 		if err != nil {
 			return
 		}
 		routes, other := slices.Collect(set.All()), newSet(testPrefixes...)
-		if rib.NewSet(routes) != set || set.Len() != len(routes) || set.Toggle(other).Toggle(other) != set || set.Toggle(set) != "" {
+		if rib.NewSet(routes...) != set || set.Len() != len(routes) || set.Toggle(other).Toggle(other) != set || set.Toggle(set) != "" {
 			t.Errorf("set %x with routes %v is not canonical", data, routes)
 		}
 	})

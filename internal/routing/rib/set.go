@@ -1,78 +1,70 @@
 package rib
 
 import (
-	"encoding/binary"
 	"fmt"
 	"iter"
-	"math"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// Route is a prefix in a segment.
-type Route struct {
-	Prefix  netip.Prefix
-	Segment mesh.SegmentID
-}
-
-// Set is an immutable set of routes. The zero value is empty.
+// Set is an immutable set of prefixes. The zero value is empty.
 //
-// It is its own canonical encoding, which gateways store, hash and send: the records of its routes in ascending byte order.
+// It is its own canonical encoding, which gateways store, hash and send: the records of its prefixes in ascending byte order.
 //
-//	record: length code (1), the bytes of the address that the prefix length covers, segment (varint)
+//	record: length code (1), the bytes of the address that the prefix length covers
 //
-// The length code is the prefix length for IPv4, and ipv6LengthCode plus the prefix length for IPv6. So an IPv4 /24 takes 5 bytes.
+// The length code is the prefix length for IPv4, and ipv6LengthCode plus the prefix length for IPv6. So an IPv4 /24 takes 4 bytes.
 type Set string
 
-const ipv6LengthCode = 33
+const (
+	ipv6LengthCode = 33
+	maxRecordSize  = 1 + 16
+	// comparisonBlockSize is the number of bytes that a merge passes with one comparison.
+	comparisonBlockSize = 128
+)
 
-// NewSet returns the set of routes, whose prefixes must satisfy policy.ValidatePrefix.
-func NewSet(routes []Route) Set {
-	records := make([]string, len(routes))
-	for index, route := range routes {
+// NewSet returns the set of prefixes, which must satisfy policy.ValidatePrefix.
+func NewSet(prefixes ...netip.Prefix) Set {
+	records := make([]string, len(prefixes))
+	for index, prefix := range prefixes {
 		var buffer [maxRecordSize]byte
-		records[index] = string(appendRecord(buffer[:0], route))
+		records[index] = string(appendRecord(buffer[:0], prefix))
 	}
 	slices.Sort(records)
 	return Set(strings.Join(slices.Compact(records), ""))
 }
 
-const maxRecordSize = 1 + 16 + binary.MaxVarintLen16
-
-func appendRecord(data []byte, route Route) []byte {
-	address, length := route.Prefix.Addr().As16(), route.Prefix.Bits()
+func appendRecord(data []byte, prefix netip.Prefix) []byte {
+	address, length := prefix.Addr().As16(), prefix.Bits()
 	code, octets := ipv6LengthCode+length, address[:]
-	if route.Prefix.Addr().Is4() {
+	if prefix.Addr().Is4() {
 		code, octets = length, address[12:]
 	}
-	return binary.AppendUvarint(append(append(data, byte(code)), octets[:(length+7)/8]...), uint64(route.Segment))
+	return append(append(data, byte(code)), octets[:(length+7)/8]...)
 }
 
 // ParseSet returns the set whose canonical encoding is data. It does not retain data.
 func ParseSet(data []byte) (Set, error) {
 	var previous Set
-	for remaining := Set(data); remaining != ""; {
-		size := remaining.measureFirstRecord()
-		if size > min(len(remaining), maxRecordSize) || remaining[0] > ipv6LengthCode+128 {
+	parsed := Set(data)
+	for remaining := parsed; remaining != ""; {
+		if remaining[0] > ipv6LengthCode+128 || remaining.measureFirstRecord() > len(remaining) {
 			return "", fmt.Errorf("%w: invalid route at offset %d of %d bytes", wire.ErrMalformed, len(data)-len(remaining), len(data))
 		}
-		var buffer [maxRecordSize]byte
-		record := remaining[:size]
-		route := record.decodeRecord()
-		if policy.ValidatePrefix(route.Prefix) != nil || Set(appendRecord(buffer[:0], route)) != record || record <= previous {
-			return "", fmt.Errorf("%w: route %v is not canonical or not in ascending order", wire.ErrMalformed, route.Prefix)
+		record := remaining[:remaining.measureFirstRecord()]
+		if prefix := record.decodeRecord(); policy.ValidatePrefix(prefix) != nil || record <= previous {
+			return "", fmt.Errorf("%w: route %v is not canonical or not in ascending order", wire.ErrMalformed, prefix)
 		}
-		previous, remaining = record, remaining[size:]
+		previous, remaining = record, remaining[len(record):]
 	}
-	return Set(data), nil
+	return parsed, nil
 }
 
-// getPrefixLength returns the length of the first route of s, which must not be empty.
+// getPrefixLength returns the length of the first prefix of s, which must not be empty.
 func (s Set) getPrefixLength() int {
 	if s[0] >= ipv6LengthCode {
 		return int(s[0] - ipv6LengthCode)
@@ -80,102 +72,162 @@ func (s Set) getPrefixLength() int {
 	return int(s[0])
 }
 
-// measureFirstRecord returns 0 for an empty set, and more than len(s) for a truncated record.
+// measureFirstRecord returns 0 for an empty set.
 func (s Set) measureFirstRecord() int {
 	if s == "" {
 		return 0
 	}
-	lastIndex := 1 + (s.getPrefixLength()+7)/8
-	for lastIndex < len(s) && s[lastIndex] >= 0x80 {
-		lastIndex++
-	}
-	return lastIndex + 1
+	return 1 + (s.getPrefixLength()+7)/8
 }
 
-// decodeRecord returns the route of s, which must be one record.
-func (s Set) decodeRecord() Route {
+// decodeRecord returns the prefix of s, which must be one record.
+func (s Set) decodeRecord() netip.Prefix {
 	var octets [16]byte
-	length := s.getPrefixLength()
-	addressSize := copy(octets[:(length+7)/8], s[1:])
-	segment, _ := binary.Uvarint([]byte(s[1+addressSize:]))
+	copy(octets[:], s[1:])
 	address := netip.AddrFrom16(octets)
 	if s[0] < ipv6LengthCode {
 		address = netip.AddrFrom4([4]byte(octets[:4]))
 	}
-	return Route{netip.PrefixFrom(address, length), mesh.SegmentID(min(segment, math.MaxUint16))}
+	return netip.PrefixFrom(address, s.getPrefixLength())
 }
 
-// All iterates over the routes, by family, then length, then address.
-func (s Set) All() iter.Seq[Route] {
-	return func(yield func(Route) bool) {
-		for record := range Set("").iterateDifferences(s) {
-			if !yield(record.decodeRecord()) {
-				return
-			}
+// skipRecords returns the size and the number of the whole records within the first maxSize bytes of s.
+func (s Set) skipRecords(maxSize int) (size, recordCount int) {
+	for size < maxSize {
+		code, recordSize := s[size], s[size:].measureFirstRecord()
+		if size+recordSize > maxSize {
+			break
+		}
+		// Records with one length code are adjacent and have one size, so no iteration waits for the previous one's load.
+		for ; size+recordSize <= maxSize && s[size] == code; size += recordSize {
+			recordCount++
+		}
+	}
+	return size, recordCount
+}
+
+// All iterates over the prefixes, by family, then length, then address.
+func (s Set) All() iter.Seq[netip.Prefix] {
+	return func(yield func(netip.Prefix) bool) {
+		for rest := s; rest != "" && yield(rest[:rest.measureFirstRecord()].decodeRecord()); {
+			rest = rest[rest.measureFirstRecord():]
 		}
 	}
 }
 
-// Len returns the number of routes, in linear time.
-func (s Set) Len() (routeCount int) {
-	for ; s != ""; s = s[s.measureFirstRecord():] {
-		routeCount++
-	}
-	return routeCount
+// Len returns the number of prefixes, in linear time.
+func (s Set) Len() int {
+	_, recordCount := s.skipRecords(len(s))
+	return recordCount
 }
 
-// Filter returns the routes for which isKept is true.
-func (s Set) Filter(isKept func(Route) bool) Set {
+// Filter returns the prefixes for which isKept is true.
+func (s Set) Filter(isKept func(netip.Prefix) bool) Set {
 	var result []byte
-	for record := range Set("").iterateDifferences(s) {
-		if isKept(record.decodeRecord()) {
-			result = append(result, record...)
+	for prefix := range s.All() {
+		if isKept(prefix) {
+			result = appendRecord(result, prefix)
 		}
 	}
 	return Set(result)
 }
 
-// Toggle returns the routes that are in exactly one of s and other. That one operation
+// Toggle returns the prefixes that are in exactly one of s and other. That one operation
 // computes the delta between two sets, applies a delta to a set, and merges two deltas.
-func (s Set) Toggle(other Set) Set {
-	if s == "" || other == "" {
-		return s + other
+func (s Set) Toggle(other Set) Set { return s.combine(other, onlyLeft|onlyRight) }
+
+// Subtract returns the prefixes of s that other lacks.
+func (s Set) Subtract(other Set) Set { return s.combine(other, onlyLeft) }
+
+// Union returns the prefixes of both sets.
+func (s Set) Union(other Set) Set { return s.combine(other, onlyLeft|onlyRight|inBoth) }
+
+// Compare iterates over the prefixes that differ in next, each with true if it was added and false if it was removed.
+func (s Set) Compare(next Set) iter.Seq2[netip.Prefix, bool] {
+	return func(yield func(netip.Prefix, bool) bool) {
+		for run, side := range s.iterateRuns(next) {
+			if side == inBoth {
+				continue
+			}
+			for prefix := range run.All() {
+				if !yield(prefix, side == onlyRight) {
+					return
+				}
+			}
+		}
 	}
-	var result []byte
-	for record := range s.iterateDifferences(other) {
-		result = append(result, record...)
+}
+
+// membership says which of two sets have a record.
+type membership uint8
+
+const (
+	onlyLeft membership = 1 << iota
+	onlyRight
+	inBoth
+)
+
+func (s Set) combine(other Set, kept membership) Set {
+	var runs []string
+	for run, side := range s.iterateRuns(other) {
+		if side&kept != 0 {
+			runs = append(runs, string(run))
+		}
+	}
+	result := strings.Join(runs, "")
+	if len(runs) == 1 && len(result) != len(s) && len(result) != len(other) {
+		result = strings.Clone(result) // A short delta must not retain a long set.
 	}
 	return Set(result)
 }
 
-// Compare iterates over the routes that differ in next, each with true if it was added and false if it was removed.
-func (s Set) Compare(next Set) iter.Seq2[Route, bool] {
-	return func(yield func(Route, bool) bool) {
-		for record, isAdded := range s.iterateDifferences(next) {
-			if !yield(record.decodeRecord(), isAdded) {
+// iterateRuns merges s and right into ascending runs of records with one membership. Sets of 100,000
+// routes mostly differ in a few records, or one of them is a short delta, so there are few runs.
+func (s Set) iterateRuns(right Set) iter.Seq2[Set, membership] {
+	return func(yield func(Set, membership) bool) {
+		for left, right := s, right; left != "" || right != ""; {
+			var run Set
+			var side membership
+			if size, _ := left.skipRecords(measureCommonPrefix(left, right)); size > 0 {
+				run, side, left, right = left[:size], inBoth, left[size:], right[size:]
+			} else if size = left.measureRecordsBefore(right); size > 0 {
+				run, side, left = left[:size], onlyLeft, left[size:]
+			} else {
+				size = right.measureRecordsBefore(left)
+				run, side, right = right[:size], onlyRight, right[size:]
+			}
+			if !yield(run, side) {
 				return
 			}
 		}
 	}
 }
 
-// iterateDifferences is Compare for undecoded records.
-func (s Set) iterateDifferences(next Set) iter.Seq2[Set, bool] {
-	return func(yield func(Set, bool) bool) {
-		for left, right := s, next; left != "" || right != ""; {
-			removed, added := left[:left.measureFirstRecord()], right[:right.measureFirstRecord()]
-			switch {
-			case removed == added:
-				left, right = left[len(removed):], right[len(added):]
-			case added == "" || removed != "" && removed < added:
-				if left = left[len(removed):]; !yield(removed, false) {
-					return
-				}
-			default:
-				if right = right[len(added):]; !yield(added, true) {
-					return
-				}
-			}
-		}
+// measureRecordsBefore returns the size of the records of s that precede all of other.
+func (s Set) measureRecordsBefore(other Set) (size int) {
+	if other == "" {
+		return len(s)
 	}
+	first := other[:other.measureFirstRecord()]
+	// No record starts with another, so comparing the rest of s with first compares its first record.
+	for size < len(s) && s[size:] < first {
+		blockSize, _ := s[size:].skipRecords(min(size, comparisonBlockSize, len(s)-size)) // A short run compares each record.
+		if blockSize == 0 || size+blockSize == len(s) || s[size+blockSize:] >= first {
+			blockSize = s[size:].measureFirstRecord()
+		}
+		size += blockSize
+	}
+	return size
+}
+
+func measureCommonPrefix(left, right Set) (size int) {
+	const blockSize = comparisonBlockSize
+	maxSize := min(len(left), len(right))
+	for size+blockSize <= maxSize && left[size:size+blockSize] == right[size:size+blockSize] {
+		size += blockSize
+	}
+	for size < maxSize && left[size] == right[size] {
+		size++
+	}
+	return size
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/config/routetrie"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -13,9 +14,11 @@ import (
 // Table is a version of the configuration together with the routes of one segment, static and learned. It is immutable,
 // so one atomic load gives the data plane policies, services and routes that agree. Lookups neither lock nor allocate.
 //
-// The route methods of the embedded Config see only the static routes.
+// The route methods of the embedded Config see only the static routes of the default segment.
 type Table struct {
 	*config.Config
+	Segment mesh.SegmentID
+
 	routes          routetrie.Trie
 	learnedServices config.ImplicitServices
 	changes         changeLog
@@ -23,7 +26,22 @@ type Table struct {
 
 // NewStaticTable returns the table of the default segment without learned routes.
 func NewStaticTable(active *config.Config) *Table {
-	return &Table{Config: active, routes: active.StaticRoutes()}
+	return NewStaticSegmentTable(active, mesh.DefaultSegment)
+}
+
+// NewStaticSegmentTable returns the table of segment without learned routes.
+func NewStaticSegmentTable(active *config.Config, segment mesh.SegmentID) *Table {
+	return &Table{Config: active, Segment: segment, routes: active.SegmentRoutes(segment)}
+}
+
+// Classify is ClassifyInSegment for the table's segment.
+func (t *Table) Classify(origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP) *policy.Policy {
+	return t.ClassifyInSegment(t.Segment, origin, tuple, dscp)
+}
+
+// FindDenial is FindDenialInSegment for the table's segment.
+func (t *Table) FindDenial(origin mesh.SiteID, id policy.ID, tuple policy.FiveTuple) *policy.Policy {
+	return t.FindDenialInSegment(t.Segment, origin, id, tuple)
 }
 
 // LookupDestination returns the site or service with the longest prefix that contains address.
@@ -95,6 +113,11 @@ func (t *Table) HasSameLearnedServices(other *Table) bool {
 
 // GetRoute returns the destination of exactly prefix.
 func (t *Table) GetRoute(prefix netip.Prefix) (mesh.Destination, bool) { return t.routes.Get(prefix) }
+
+// GetStaticRoute is GetRoute without the learned routes.
+func (t *Table) GetStaticRoute(prefix netip.Prefix) (mesh.Destination, bool) {
+	return t.SegmentRoutes(t.Segment).Get(prefix)
+}
 
 // IterateContaining iterates over the routes whose prefix contains or equals prefix, the longest first.
 func (t *Table) IterateContaining(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {

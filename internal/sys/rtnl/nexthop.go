@@ -22,12 +22,13 @@ type nextHopObject struct {
 	memberIDs []uint32 // only id, unless the object is a group
 }
 
+func (r Route) lacksNextHops() bool {
+	return r.nextHopID != 0 && r.Type == RouteUnicast && len(r.NextHops) == 0
+}
+
 // resolveNextHopObjects adds the next hops that the kernel omits from routes if net.ipv4.nexthop_compat_mode is 0.
 func (c *Conn) resolveNextHopObjects(routes []Route) error {
-	isUnresolved := func(route Route) bool {
-		return route.nextHopID != 0 && route.Type == RouteUnicast && len(route.NextHops) == 0
-	}
-	if !slices.ContainsFunc(routes, isUnresolved) {
+	if !slices.ContainsFunc(routes, Route.lacksNextHops) {
 		return nil
 	}
 	objects, err := dumpEntries(c, unix.RTM_GETNEXTHOP, &message{}, parseNextHopObject)
@@ -40,7 +41,7 @@ func (c *Conn) resolveNextHopObjects(routes []Route) error {
 	}
 	for index, route := range routes {
 		for _, memberID := range objectByID[route.nextHopID].memberIDs {
-			if nextHop := objectByID[memberID].nextHop; isUnresolved(route) && nextHop.LinkIndex != 0 {
+			if nextHop := objectByID[memberID].nextHop; route.lacksNextHops() && nextHop.LinkIndex != 0 {
 				routes[index].NextHops = append(routes[index].NextHops, nextHop)
 			}
 		}

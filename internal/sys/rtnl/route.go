@@ -13,6 +13,9 @@ import (
 // MainTable is the routing table that programs use by default.
 const MainTable = unix.RT_TABLE_MAIN
 
+// OwnProtocol marks the rules and routes that Pathmesh installs.
+const OwnProtocol = 74
+
 // RouteType is what a route does with a packet.
 type RouteType uint8
 

@@ -35,7 +35,10 @@ func WatchChanges(ctx context.Context) <-chan struct{} {
 // WatchRoutingChanges is WatchChanges for the rules and the routes in tables too, except for the changes that ignored make.
 func WatchRoutingChanges(ctx context.Context, tables []uint32, ignored ...*Conn) <-chan struct{} {
 	return watchGroups(ctx, subscription{unix.NETLINK_ROUTE, linkGroups | routingGroups, ignored},
-		func(notification []byte) bool { return !isRouteOfOtherTable(notification, tables) })
+		func(notification []byte) bool {
+			change, isRoute := parseRouteChange(notification)
+			return !isRoute || slices.Contains(tables, change.Route.Table)
+		})
 }
 
 // WatchFilterChanges is WatchChanges for every table of nftables.
@@ -66,6 +69,7 @@ func (s subscription) attachFilter(descriptor int) error {
 	return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }
 
+// watchGroups passes every notification to isRelevant, and an empty one if any may have been lost.
 func watchGroups(ctx context.Context, s subscription, isRelevant func(notification []byte) bool) <-chan struct{} {
 	changes := make(chan struct{}, 1)
 	socket, err := s.openSocket()
@@ -81,7 +85,7 @@ func watchGroups(ctx context.Context, s subscription, isRelevant func(notificati
 			case <-time.After(RetryInterval):
 			}
 			socket, err = s.openSocket()
-			if len(changes) == 0 {
+			if isRelevant(nil) && len(changes) == 0 {
 				changes <- struct{}{}
 			}
 		}
@@ -110,17 +114,22 @@ func forwardNotifications(ctx context.Context, socket *os.File, changes chan<- s
 		if err != nil && !errors.Is(err, unix.ENOBUFS) {
 			return
 		}
-		if len(changes) == 0 && isRelevant(buffer[:size]) {
+		if isRelevant(buffer[:size]) && len(changes) == 0 {
 			changes <- struct{}{}
 		}
 	}
 }
 
-func isRouteOfOtherTable(notification []byte, tables []uint32) bool {
+// parseRouteChange gives a route of another family or of the cache the table 0.
+func parseRouteChange(notification []byte) (change RouteChange, isRoute bool) {
 	messages, _ := syscall.ParseNetlinkMessage(notification) // none if it is truncated
 	if len(messages) != 1 || messages[0].Header.Type != unix.RTM_NEWROUTE && messages[0].Header.Type != unix.RTM_DELROUTE {
-		return false
+		return change, false
 	}
-	route, _ := parseRoute(messages[0].Data)
-	return !slices.Contains(tables, route.Table)
+	if route, isValid := parseRoute(messages[0].Data); isValid {
+		change.Route = route
+	}
+	header := messages[0].Header
+	change.IsDeleted, change.IsExclusive = header.Type == unix.RTM_DELROUTE, header.Flags&(unix.NLM_F_EXCL|unix.NLM_F_REPLACE) != 0
+	return change, true
 }

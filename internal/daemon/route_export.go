@@ -1,0 +1,79 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pathmesh.example/pathmesh/internal/daemon/routeexport"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/liveness"
+	"pathmesh.example/pathmesh/internal/routing/rib"
+)
+
+// routeExporters maintains each export table.
+type routeExporters struct {
+	daemon    *daemon
+	bySegment atomic.Pointer[map[string]*routeexport.Exporter] // by name; nil until the tasks run
+	tracker   *liveness.Tracker                                // nil while there is no table; belongs to the core's goroutine
+}
+
+var noSiteReachable liveness.Snapshot
+
+func (d *daemon) exportRoutes() error {
+	exporters := &routeExporters{daemon: d}
+	d.followRouteSettings(exporters.writeTables)
+	d.loop.SubscribeFlush(exporters.selectRoutes)
+	return nil
+}
+
+func (e *routeExporters) writeTables(ctx context.Context, current *settings.Settings) {
+	var writers sync.WaitGroup
+	bySegment := map[string]*routeexport.Exporter{}
+	for _, tables := range current.Routes {
+		if tables.ExportTable == 0 {
+			continue
+		}
+		exporter := routeexport.New(routeexport.Options{
+			Site: e.daemon.site, Table: tables.ExportTable, DefaultDeviceName: current.Forwarder.Device,
+			ReportError: func(err error) {
+				e.daemon.logger.Warn("the exported routes may be out of date", "export_table", tables.ExportTable, "error", err)
+			},
+		})
+		bySegment[tables.Segment] = exporter
+		writers.Go(func() {
+			exporter.Run(ctx)
+			if !slices.ContainsFunc(e.daemon.live.get().Routes, func(next settings.RouteTables) bool { return next.ExportTable == tables.ExportTable }) {
+				exporter.RemoveRoutes()
+			}
+		})
+	}
+	e.bySegment.Store(&bySegment)
+	writers.Wait()
+}
+
+// selectRoutes runs on the core's goroutine. A gateway that is catching up passes no packet, so it exports nothing.
+func (e *routeExporters) selectRoutes(now mesh.Time, g *gateway.Gateway) {
+	bySegment := e.bySegment.Load()
+	if bySegment == nil || len(*bySegment) == 0 {
+		e.tracker = nil
+		return
+	}
+	if e.tracker == nil {
+		e.tracker = liveness.NewTracker(e.daemon.site, g.Transport())
+	}
+	reachability := e.tracker.Advance(now, g.Config())
+	if isCatchingUp(g) {
+		reachability = &noSiteReachable
+	}
+	for name, exporter := range *bySegment {
+		segment, exists := g.Config().SegmentByName(name)
+		if !exists {
+			segment = rib.NoSegment
+		}
+		exporter.SetRoutes(g.Routes().Table(segment), reachability)
+	}
+}
