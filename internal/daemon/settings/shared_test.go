@@ -23,7 +23,8 @@ func TestMostSpecificSourceDecidesEachSetting(t *testing.T) {
 		t.Fatal(err)
 	}
 	merged, values, err := file.Merge(active.ListSiteSettings(site))
-	if err != nil || merged.LogLevel != slog.LevelDebug || merged.TickInterval != 30*time.Millisecond || merged.DisableGrants || merged.DisableRateControl {
+	if err != nil || merged.LogLevel != slog.LevelDebug || merged.TickInterval != 30*time.Millisecond ||
+		merged.DisableGrants || merged.DisableRateControl {
 		t.Errorf("settings %+v, error %v", merged, err)
 	}
 	if services := merged.Services; len(services) != 2 || services[0].HealthCheck.URL == nil || !services[0].VirtualAddress.IsValid() ||
@@ -52,7 +53,7 @@ func TestCentralSettingThatAGatewayCannotUseLeavesTheOthersInEffect(t *testing.T
 		t.Fatal(err)
 	}
 	merged, _, err := file.Merge(active.ListSiteSettings(active.Site(1)))
-	if err == nil || !strings.Contains(err.Error(), "requires the setting lan") || merged.Routes.ImportTable != 0 || !merged.DisableGrants {
+	if err == nil || !strings.Contains(err.Error(), "requires the setting lan") || merged.Routes != nil || !merged.DisableGrants {
 		t.Errorf("settings %+v and error %v, expected no import table, no grants and an error that names lan", merged, err)
 	}
 }
