@@ -22,6 +22,8 @@ type FlowTable interface {
 	PathGroups() *pathgroup.Table
 	// RequestPlacement causes one call of Forwarder.HandlePlacement, at once or later.
 	RequestPlacement(now mesh.Time, class pathgroup.Class)
+	// QueryConnection causes a pathgroup.EventAnswered, likewise.
+	QueryConnection(now mesh.Time, key mesh.ConnectionKey, sites []mesh.SiteID, service *config.Service)
 }
 
 // ServiceHealth is what the routing core knows of the sites of services.

@@ -30,7 +30,8 @@ import (
 )
 
 const (
-	paymentPort = 8583
+	paymentPort  = 8583
+	queryTimeout = 3 * time.Second
 	// idleTimeout is that of conntrack, for most flows.
 	idleTimeout = time.Minute
 	// testCapacity is small, so that a test can fill the connection table.
@@ -361,6 +362,11 @@ func (s *testSite) RequestPlacement(now mesh.Time, class pathgroup.Class) {
 		route = group.Route
 	}
 	s.HandlePlacement(now, class, route, flow.Decision{Decision: decision})
+}
+
+// QueryConnection implements FlowTable.
+func (s *testSite) QueryConnection(now mesh.Time, key mesh.ConnectionKey, sites []mesh.SiteID, _ *config.Service) {
+	s.PathGroups().QueryTuple(now, key, sites, queryTimeout)
 }
 
 // HasLeftService implements ServiceHealth.

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -19,8 +20,6 @@ const (
 	maxRequestsPerStep = 512
 	// maxQueuedRequestCount is about 100 ms of the core's work. It applies to the requests that hold no packet, which recur each second.
 	maxQueuedRequestCount = 1 << 14
-	// queryTimeout covers a handshake, a search for a path and several transmissions.
-	queryTimeout = 3 * time.Second
 	// fastGroupTimeout is how long the flow of a group must have been slow before it may have a second path again.
 	fastGroupTimeout = 5 * time.Second
 )
@@ -130,7 +129,11 @@ func (f *Forwarder) startQuery(now mesh.Time, asked *request) {
 	if asked.held != nil {
 		f.core.heldByQuery[asked.key] = asked.held
 	}
-	f.core.PathGroups().QueryTuple(now, asked.key, sites, queryTimeout)
+	var service *config.Service
+	if destination, _ := asked.routes.LookupDestination(asked.key.RemoteEndpoint().Addr()); len(sites) > 1 {
+		service = asked.routes.Service(destination.Service)
+	}
+	f.core.QueryConnection(now, asked.key, sites, service)
 }
 
 // applyAnswer takes an EventAnswered, whose query may be that of the Flow API.

@@ -50,11 +50,12 @@ type contactState struct {
 
 	searchTime, searchStepTime mesh.Time
 	searchedOwners             []mesh.SiteID
+	querySearches              map[mesh.SiteID]querySearch
 }
 
 func newContactState(now mesh.Time, random rand.Source) contactState {
 	return contactState{
-		random: rand.New(random), startTime: now, searchTime: now,
+		random: rand.New(random), startTime: now, searchTime: now, querySearches: make(map[mesh.SiteID]querySearch),
 		isDestination: make(map[mesh.SiteID]bool), isOwnerPath: make(map[mesh.Path]bool),
 	}
 }
@@ -80,6 +81,7 @@ func (t *Table) contactSilentSites(now mesh.Time) {
 	if t.forwarder != nil && now >= t.contacts.searchStepTime {
 		t.contacts.searchStepTime = now.Add(ownerSearchStep)
 		t.searchSilentOwners(now)
+		t.continueQuerySearches(now)
 	}
 }
 

@@ -5,33 +5,21 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
-
-	"pathmesh.example/pathmesh/internal/config"
 )
 
 const clientPrefixes = "10.0.6.0/24,fd00:6::/64"
 
-// loseRecordsAtBothEnds restarts the client's and the server's gateway without their records of flows, long after the mesh was created.
-func (m *testMesh) loseRecordsAtBothEnds() {
-	path := filepath.Join(m.directory, "genesis.bin")
-	genesis, err := config.ReadGenesisFile(path)
-	if err == nil {
-		err = config.GenesisFile{Config: genesis}.Write(path)
-	}
-	if err != nil {
-		m.tb.Fatal(err)
-	}
+// rebootBothEnds restarts the client's and the server's gateway without their groups and connections.
+func (m *testMesh) rebootBothEnds() {
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
 		site.removeRuntimeState()
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)
-	m.waitForPing(m.server.host, m.client.getHostAddress())
 }
 
 // removeRuntimeState deletes the groups and connections of a stopped gateway, as a reboot does.
@@ -60,7 +48,8 @@ func TestDenialEndsAUDPFlowThatBothGatewaysForgot(t *testing.T) {
 	for client, server := range serverByClient {
 		waitUntil(t, "a request", func() bool { return transferByte(client, server, time.Second) == nil })
 	}
-	m.loseRecordsAtBothEnds()
+	m.rebootBothEnds()
+	m.waitForPing(m.server.host, m.client.getHostAddress())
 	for client, server := range serverByClient {
 		waitUntil(t, "a reply", func() bool { return transferByte(server, client, time.Second) == nil })
 	}
@@ -87,7 +76,8 @@ func TestDeniedConnectionThatBothGatewaysForgotIsReset(t *testing.T) {
 	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
 	ipv6Client, ipv6Server := m.connectFromLowPort(serverIPv6, lowClientPort+1)
 	m.denySource(clientPrefixes, m.client, m.server)
-	m.loseRecordsAtBothEnds()
+	m.rebootBothEnds()
+	m.waitForPing(m.server.host, m.client.getHostAddress())
 	for _, end := range []net.Conn{server, ipv6Server, client, ipv6Client} {
 		if err := transferByte(end, end, 30*time.Second); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("the host at %v got the error %v, expected a reset", end.LocalAddr(), err)

@@ -34,11 +34,12 @@ const (
 )
 
 // mirrorTable is the forwarder.FlowTable of a hub whose branches own all groups.
-type mirrorTable struct{ groups *pathgroup.Table }
+type mirrorTable struct {
+	forwarder.FlowTable // nil, because no connection needs a placement or a query
+	groups              *pathgroup.Table
+}
 
 func (t mirrorTable) PathGroups() *pathgroup.Table { return t.groups }
-
-func (mirrorTable) RequestPlacement(mesh.Time, pathgroup.Class) { panic("a reply has no mirror") }
 
 // peerHub is a forwarder without a routing core, with a TUN device behind which the kernel answers pings, and a session for each peer.
 type peerHub struct {
@@ -84,7 +85,7 @@ func startPeerHub(b *testing.B) *peerHub {
 		_ = h.Close()
 	})
 	groups := pathgroup.NewTable(clock.Read(), pathgroup.Options{Site: hubSite, Config: genesis, Random: rand.NewPCG(1, 1), Memory: new(mesh.HeapMemory)})
-	h.Attach(clock.Read(), mirrorTable{groups}, nil, conntrack.Options{Memory: new(mesh.HeapMemory), Capacity: 2 * peerFlowCount})
+	h.Attach(clock.Read(), mirrorTable{groups: groups}, nil, conntrack.Options{Memory: new(mesh.HeapMemory), Capacity: 2 * peerFlowCount})
 	h.Advance(clock.Read(), rib.NewStaticTable(genesis), false)
 	h.SetUplinkSockets(0, sockets)
 	for site := mesh.SiteID(firstPeer); site < firstPeer+peerCount; site++ {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"strconv"
@@ -48,12 +49,7 @@ func TestNoGatewayResumesADeniedConnectionThatItHasForgotten(t *testing.T) {
 		serverByClient[client] = server
 	}
 	m.denySource("10.0.6.0/24,fd00:6::/64", m.client, m.server)
-	for _, site := range []*testSite{m.client, m.server} {
-		_ = site.daemon.stopWithSignal(os.Kill)
-		site.removeRuntimeState()
-	}
-	m.startDaemon(m.client)
-	m.startDaemon(m.server)
+	m.rebootBothEnds()
 	m.waitForPing(m.server.host, m.client.getHostAddress())
 	for client, server := range serverByClient {
 		if transferByte(server, client, time.Second) == nil || transferByte(client, server, time.Second) == nil {
@@ -108,5 +104,16 @@ func TestNewConnectionSurvivesTheCrashOfBothGateways(t *testing.T) {
 		if err := transferByte(sender, receiver, time.Minute); err != nil {
 			t.Errorf("from %v: %v", sender.LocalAddr(), err)
 		}
+	}
+}
+
+// After the reboots, nothing but the connection's first segment makes either gateway look for the other.
+func TestIdleConnectionSurvivesTheRebootOfBothGateways(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
+	m.rebootBothEnds()
+	if err := cmp.Or(transferByte(server, client, 30*time.Second), transferByte(client, server, 30*time.Second)); err != nil {
+		t.Error(err)
 	}
 }
