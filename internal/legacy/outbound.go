@@ -2,6 +2,8 @@ package legacy
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"maps"
 	"slices"
@@ -109,6 +111,9 @@ func (p *peer) updateBinding(b *binding, rate uint64) {
 	state, record := &p.groups[b.label].state, b.record
 	record.Decision, record.Policy, record.Service, record.Rate = encodeDecision(&state.GroupDecision), state.Policy, state.Service, rate
 	record.Decision.Version = max(state.Version, b.placementVersion)
+	if state.Service != 0 {
+		record.Decision.SiteEpoch = uint8(state.Epoch)
+	}
 	// Only an owner that goes back to release 0.3 reads the dwell state. It then starts a full dwell time.
 	record.Dwell = wire.FlowDwell{IsUnconfirmed: true, IsSuspended: state.IsSuspended}
 	if record != b.record {
@@ -252,8 +257,9 @@ func (p *peer) restoreBinding(now mesh.Time, record *wire.FlowRecord) {
 	}
 	key := decodeTuple(record.Tuple).Reverse()
 	route := p.packets.describeConnection(key).Route
-	if (route == nil || !route.HasRecord()) && !key.IsZero() && !p.isRestoreComplete && p.table.FindMemberByTuple(key) == nil {
-		route = p.adoptGroup(now, decodeState(record, p.site))
+	mayAdopt := route == nil || !route.HasRecord() || route.Label == computeServiceLabel(key)
+	if mayAdopt && !key.IsZero() && !p.isRestoreComplete && p.table.FindMemberByTuple(key) == nil {
+		route = p.adoptGroup(now, key, record)
 	}
 	if route == nil || !route.IsOwned || route.Site() != p.site || p.connections[key] != nil || len(p.connections) >= maxConnectionBindings {
 		p.sendNotice(wire.FlowClose, record.ID)
@@ -269,13 +275,26 @@ func (p *peer) restoreBinding(now mesh.Time, record *wire.FlowRecord) {
 	p.packets.moveConnection(key, route)
 }
 
-// adoptGroup returns nil if the table is full.
-func (p *peer) adoptGroup(now mesh.Time, state wire.GroupState) *pathgroup.Route {
-	if p.findGroup(p.adoptedLabels[state]) == nil {
-		p.adoptedLabels[state] = p.allocateLabel()
-		p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordReturn, Label: p.adoptedLabels[state], State: state})
+// adoptGroup returns the group for the restore record of the flow with key, or nil if the table refuses it.
+func (p *peer) adoptGroup(now mesh.Time, key mesh.ConnectionKey, record *wire.FlowRecord) *pathgroup.Route {
+	state := decodeState(record, p.site)
+	label := p.adoptedLabels[state]
+	switch {
+	case state.Service != 0: // A site that the flow has left may return it too. The table keeps the later epoch of a label.
+		label, state.Epoch = computeServiceLabel(key), mesh.GroupEpoch(record.Decision.SiteEpoch)
+	case p.findGroup(label) == nil:
+		label = p.allocateLabel()
+		p.adoptedLabels[state] = label
 	}
-	return p.findGroup(p.adoptedLabels[state])
+	p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordReturn, Label: label, State: state})
+	return p.findGroup(label)
+}
+
+// computeServiceLabel returns the label of the group that is adopted for the flow with key, if that leads to a service.
+func computeServiceLabel(key mesh.ConnectionKey) mesh.GroupLabel {
+	data, _ := binary.Append(nil, binary.BigEndian, key) // fails only for a type without a fixed size
+	digest := sha256.Sum256(data)
+	return max(mesh.GroupLabel(binary.BigEndian.Uint32(digest[:])), 1)
 }
 
 // reviewConnections makes the bindings of connections follow their groups and rates, and ends those without packets.
