@@ -39,6 +39,7 @@ type outboundState struct {
 	// The site returns the bindings of an earlier local process.
 	adoptedLabels     map[wire.GroupState]mesh.GroupLabel
 	isRestoreComplete bool
+	orphanEnd         mesh.Time // the expiry of the last one
 }
 
 func newOutboundState() outboundState {
@@ -269,7 +270,7 @@ func (p *peer) restoreBinding(now mesh.Time, record *wire.FlowRecord) {
 		record: wire.FlowRecord{ID: record.ID, Tuple: encodeTuple(key), TupleProof: record.TupleProof},
 		key:    key, placementVersion: record.Decision.Version, expiryTime: now.Add(pathgroup.OrphanTimeout),
 	}
-	p.connections[key] = b
+	p.connections[key], p.orphanEnd = b, b.expiryTime
 	p.setGroup(b, route, record.Rate)
 	p.packets.importProvenConnection(now, p.site, key, record.TupleProof)
 	p.packets.moveConnection(key, route)

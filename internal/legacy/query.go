@@ -96,14 +96,14 @@ func (p *peer) acknowledgeRequests(now mesh.Time) {
 		}
 		p.groupWriter.Reset(wire.GroupMessage{Type: wire.MessageGroupAck, Sequence: r.sequence})
 		for _, q := range r.queries {
-			p.appendAnswer(q)
+			p.appendAnswer(now, q)
 		}
 		p.table.HandleMessage(now, p.path, p.groupWriter.Bytes())
 	}
 }
 
 // appendAnswer adds the records with which a site with wire.GroupVersion would answer q.
-func (p *peer) appendAnswer(q queryRecord) {
+func (p *peer) appendAnswer(now mesh.Time, q queryRecord) {
 	var route *pathgroup.Route
 	initiator, cookie := q.initiator, uint64(0)
 	if b := p.connections[q.key]; b != nil {
@@ -124,6 +124,7 @@ func (p *peer) appendAnswer(q queryRecord) {
 	}
 	answer := wire.GroupRecord{Kind: wire.RecordAnswer, Answer: wire.TupleAnswer{
 		QueryIndex: q.index, IsKnown: route != nil || initiator != mesh.InitiatorUnknown, Initiator: initiator.Reverse(), Cookie: cookie,
+		HasNoOrphans: p.isRestoreComplete && now >= p.orphanEnd,
 	}}
 	if route != nil {
 		group := wire.GroupRecord{Kind: wire.RecordGroup, Label: route.Label, State: route.GroupState}
