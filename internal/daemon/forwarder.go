@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -30,7 +31,8 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", err)
 	}
-	observePeer, err := d.startRouteInstaller(device.Repair)
+	devices := forwarder.NewDeviceSet(device)
+	observePeer, err := d.startRouteInstaller(devices.Repair)
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", errors.Join(err, device.Close()))
 	}
@@ -43,6 +45,8 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
+		GetSegmentRoutes:  func(segment mesh.SegmentID) *rib.Table { return d.gateway.Routes().Table(segment) },
+		OpenSegmentDevice: devices.OpenSegmentDevice,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane

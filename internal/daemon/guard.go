@@ -70,14 +70,30 @@ func newRouteOptions(site mesh.SiteID, local *settings.Settings) kernelroute.Opt
 	if local.LANs != nil {
 		lanNames = []string{}
 	}
+	segmentByLAN := make(map[string]string)
 	for _, lan := range local.LANs {
-		lanNames = append(lanNames, lan.Interface)
+		if lan.Segment == "" {
+			lanNames = append(lanNames, lan.Interface)
+		} else {
+			segmentByLAN[lan.Interface] = lan.Segment
+		}
 	}
 	return kernelroute.Options{
 		Site: site, DeviceName: local.Forwarder.Device, GuardFile: local.Forwarder.GuardFile,
 		ListBindings: func(active *config.Config) []uplink.Binding { return listBindings(active.Site(site), local) },
-		LANs:         lanNames, CleartextPrefixes: cleartextPrefixes,
+		LANs:         lanNames, SegmentByLAN: segmentByLAN, ImportTables: getSegmentImportTables(local), CleartextPrefixes: cleartextPrefixes,
 	}
+}
+
+// getSegmentImportTables returns the import tables of the segments other than the default one, by name.
+func getSegmentImportTables(local *settings.Settings) map[string]uint32 {
+	tables := make(map[string]uint32)
+	for _, entry := range local.Routes {
+		if entry.Segment != "" && entry.ImportTable != 0 {
+			tables[entry.Segment] = entry.ImportTable
+		}
+	}
+	return tables
 }
 
 // listBindings returns the bindings of the uplinks of site, which may be nil, and of those that only the settings name.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"maps"
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
@@ -32,10 +33,13 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerO
 	// It subscribes before the uplinks do, so that an interface stops being a LAN before a port is bound to it.
 	applied := d.settings
 	d.live.subscribe(func(next *settings.Settings) {
-		if !next.HasSameInterfaces(applied) {
+		if !next.HasSameInterfaces(applied) || !maps.Equal(getSegmentImportTables(next), getSegmentImportTables(applied)) {
 			applied = next
 			installer.SetOptions(newRouteOptions(d.site, next))
 		}
+	})
+	d.followRouteSettings(func(ctx context.Context, current *settings.Settings) {
+		installer.WatchImportTables(ctx, getSegmentImportTables(current))
 	})
 	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
 		installer.SetConfig(g.Config(), g.ConfigPlane().State() == replication.StateCatchingUp)

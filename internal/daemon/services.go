@@ -131,7 +131,7 @@ func (m *serviceManager) GetServiceStatus(service mesh.ServiceID) (apiserver.Ser
 func (m *serviceManager) decideStatus(service *config.Service) apiserver.ServiceStatus {
 	var routeErrors []error
 	for _, prefix := range service.Prefixes {
-		if err := m.delivery.CheckPrefix(prefix, m.forwardingFaults); err != nil {
+		if err := m.delivery.CheckSegmentPrefix(service.Segment, prefix, m.forwardingFaults); err != nil {
 			routeErrors = append(routeErrors, err)
 		}
 	}

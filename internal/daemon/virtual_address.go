@@ -50,7 +50,7 @@ func (m *serviceManager) checkVirtualAddresses(now mesh.Time, g *gateway.Gateway
 			continue
 		}
 		for _, prefix := range service.Prefixes {
-			err := m.delivery.CheckPrefix(prefix, m.forwardingFaults)
+			err := m.delivery.CheckSegmentPrefix(service.Segment, prefix, m.forwardingFaults)
 			for _, site := range service.Sites {
 				if err != nil && site != m.daemon.site && g.Shards().WatchServiceSite(now, now.Add(2*readinessInterval), site, service.ID) {
 					return fmt.Errorf("%s should take the virtual address %v: %w", g.Config().Site(site).Name, entry.VirtualAddress, err)

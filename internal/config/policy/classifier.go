@@ -35,7 +35,7 @@ func newClassifier(policies []*Policy) *classifier {
 			specs = append(specs, &policy.spec)
 		}
 	}
-	c.byProtocol = newCodeTable(rules, maxProtocol, (*MatchSpec).acceptsProtocol)
+	c.byProtocol = newCodeTable(rules, maxProtocol, (*MatchSpec).AcceptsProtocol)
 	c.byDSCP = newCodeTable(rules, DSCP(rowWithoutDSCP), (*MatchSpec).acceptsDSCP)
 	c.byOrigin, c.bySegment = newScopeIndex(specs), newSegmentIndex(rules)
 	c.bySourcePort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.SourcePorts })
@@ -47,7 +47,8 @@ func newClassifier(policies []*Policy) *classifier {
 
 const maxProtocol Protocol = 255
 
-func (m *MatchSpec) acceptsProtocol(protocol Protocol) bool {
+// AcceptsProtocol reports whether m can match a flow of protocol. A rule with ports matches only protocols that have them.
+func (m *MatchSpec) AcceptsProtocol(protocol Protocol) bool {
 	return (m.Protocols == nil || slices.Contains(m.Protocols, protocol)) && (protocol.HasPorts() || !m.hasPorts())
 }
 
@@ -123,7 +124,7 @@ func newPortIndex(rules []*MatchSpec, getRanges func(*MatchSpec) []PortRange) po
 	starts := []int32{0}
 	boundariesByRule := make([][]int32, len(rules))
 	for ruleIndex, rule := range rules {
-		boundariesByRule[ruleIndex] = listBoundaries(getRanges(rule))
+		boundariesByRule[ruleIndex] = ListPortBoundaries(getRanges(rule))
 		starts = append(starts, boundariesByRule[ruleIndex]...)
 	}
 	slices.Sort(starts)
@@ -141,8 +142,8 @@ func newPortIndex(rules []*MatchSpec, getRanges func(*MatchSpec) []PortRange) po
 	return portIndex{starts: starts, table: table}
 }
 
-// listBoundaries returns the ascending ports at which membership in the union of ranges changes. Nil ranges contain every port.
-func listBoundaries(ranges []PortRange) []int32 {
+// ListPortBoundaries returns the ascending ports at which membership in the union of ranges changes. Nil ranges contain every port.
+func ListPortBoundaries(ranges []PortRange) []int32 {
 	if ranges == nil {
 		return []int32{0}
 	}

@@ -187,7 +187,7 @@ func convertRules(policies []*Policy) []rule {
 	for index, entry := range policies {
 		match := entry.spec.Match
 		dscps := convertCodes(match, MaxDSCP, (*MatchSpec).acceptsDSCP)
-		protocols := convertCodes(match, maxProtocol, (*MatchSpec).acceptsProtocol)
+		protocols := convertCodes(match, maxProtocol, (*MatchSpec).AcceptsProtocol)
 		rules[index].policy = entry
 		for family, axis := range axes {
 			rules[index].boxes[family] = box{

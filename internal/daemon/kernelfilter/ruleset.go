@@ -22,13 +22,17 @@ type family struct {
 	icmpProtocol, echoReplyType                  byte
 	icmpErrorTypes                               []byte // of the messages that quote a packet after icmpHeaderSize bytes
 	neighborDiscoveryTypes                       []byte
+	connectionSource, connectionDestination      expr.CtKey
 }
 
 const icmpHeaderSize = 8
 
 var families = [...]family{
-	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}, nil},
-	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}, []byte{135, 136}},
+	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}, nil, expr.CtKeySRCIP, expr.CtKeyDSTIP},
+	{
+		"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}, []byte{135, 136},
+		expr.CtKeySRCIP6, expr.CtKeyDSTIP6,
+	},
 }
 
 // The priorities of the base chains. Source NAT happens at 100, whatever the priority of its chain.
@@ -65,10 +69,14 @@ func matchMeta(key expr.MetaKey, value ...byte) clause {
 	return matchValue(&expr.Meta{Key: key, Register: register}, value)
 }
 
-func matchInterface(key expr.MetaKey, name string) clause {
+func padInterfaceName(name string) []byte {
 	padded := make([]byte, unix.IFNAMSIZ)
 	copy(padded, name)
-	return matchMeta(key, padded...)
+	return padded
+}
+
+func matchInterface(key expr.MetaKey, name string) clause {
+	return matchMeta(key, padInterfaceName(name)...)
 }
 
 // The offsets of the ports in a UDP or TCP header.
@@ -140,8 +148,9 @@ func addRuleset(conn *nftables.Conn, table *nftables.Table, spec Spec) {
 	} else {
 		b.forward = b.addChain("forward", nftables.ChainHookForward, priorityFirst+1) // leaves the drops to the table that counts them
 	}
-	for index := range families {
-		b.addFamily(&families[index])
+	b.addSegmentRules()
+	for f := range iterateFamilies {
+		b.addFamily(f)
 	}
 }
 
@@ -291,7 +300,7 @@ func (b *rulesetBuilder) addFamilyChain(f *family, base *nftables.Chain) *nftabl
 }
 
 func (b *rulesetBuilder) addRegularChain(f *family, name string) *nftables.Chain {
-	return b.conn.AddChain(&nftables.Chain{Table: b.table, Name: name + "_" + f.name})
+	return b.addNamedChain(name + "_" + f.name)
 }
 
 func goToChain(chain *nftables.Chain) clause {

@@ -5,6 +5,7 @@
 //
 //	spec.go     what the table must enforce, and its address ranges
 //	ruleset.go  a Spec as sets, chains and rules
+//	segment.go  the rules that keep segments apart, and shared_service.go those that join them
 //	table.go    installs and removes the table, and a copy that other programs cannot change
 //	digest.go   tells whether another program has changed a table
 //	monitor.go  reads its counters, which show what the host's own firewall does to the mesh's packets
@@ -56,6 +57,8 @@ type Spec struct {
 	HostAddresses []netip.Prefix
 	// DivertedPrefixes are those that the main table sends to an uplink, so their discarded packets show no rule at fault.
 	DivertedPrefixes []netip.Prefix
+	// All other fields concern the default segment.
+	SegmentSpec
 }
 
 // listExceptionMembers returns prefixes whose longest match tells whether an address may leave by the interface called name.

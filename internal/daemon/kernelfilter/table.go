@@ -68,6 +68,12 @@ func (t *Table) install(conn *nftables.Conn, spec Spec) error {
 		return err
 	}
 	t.spec, t.generation = spec, current.ID+1
+	if len(spec.Exports) > 0 {
+		if err := addZoneRules(&spec.SegmentSpec); err != nil {
+			return err
+		}
+		t.generation++
+	}
 	t.monitor.resetCounts()
 	// After a concurrent change the digest may not be that of spec. Its notification then causes another installation.
 	content := digestTable(conn, spec)

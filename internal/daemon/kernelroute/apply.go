@@ -21,7 +21,7 @@ func getRouteKey(route rtnl.Route) routeKey {
 	return routeKey{table: route.Table, metric: route.Metric, prefix: route.Prefix}
 }
 
-// kernelState is a set of rules, and of routes in ownTables, with routeProtocol.
+// kernelState is a set of rules, and of routes in ownTables and the segments' tables, with routeProtocol.
 type kernelState struct {
 	rules  []rtnl.Rule
 	routes []rtnl.Route
@@ -33,7 +33,17 @@ func readKernelState(conn *rtnl.Conn) (kernelState, error) {
 		return kernelState{}, err
 	}
 	state := kernelState{rules: rules}
-	for _, table := range ownTables {
+	tables := slices.Clone(ownTables)
+	for _, rule := range rules {
+		if isSegmentTable(rule.Table) {
+			tables = append(tables, rule.Table)
+		}
+	}
+	if len(tables) > len(ownTables) {
+		tables = append(tables, segmentTableBase) // It has a rule only while an interface is closed.
+	}
+	slices.Sort(tables)
+	for _, table := range slices.Compact(tables) {
 		routes, err := conn.ListRoutes(table)
 		if err != nil {
 			return kernelState{}, err
@@ -46,6 +56,9 @@ func readKernelState(conn *rtnl.Conn) (kernelState, error) {
 // listGuardedPrefixes returns the prefixes whose packets s discards.
 func (s kernelState) listGuardedPrefixes() (addressSpace, remote []netip.Prefix) {
 	for _, route := range s.routes {
+		if isSegmentTable(route.Table) {
+			continue
+		}
 		if route.Type == rtnl.RouteBlackhole && route.Metric == spaceDiscardMetric {
 			addressSpace = append(addressSpace, route.Prefix)
 		} else if route.Type == rtnl.RouteBlackhole {

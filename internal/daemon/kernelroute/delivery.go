@@ -17,12 +17,13 @@ type Delivery struct {
 	// isRoutable tells for each of those prefixes whether a part of it is local, or has a permitted route on an interface with a carrier.
 	isRoutable map[netip.Prefix]bool
 	// isForwarded holds those that have a route through an interface other than loopback.
-	isForwarded map[netip.Prefix]bool
+	isForwarded         map[netip.Prefix]bool
+	isRoutableInSegment map[segmentPrefix]bool // for the site's services in the other segments
 	// diverted is a part of a LAN's subnet that a carrier's route takes, or invalid.
 	diverted netip.Prefix
 	// SettingErr says what is wrong with the setting lan, and OverlapErr which subnet of a carrier the mesh has too.
 	SettingErr, OverlapErr error
-	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
+	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward.
 	ForwardingInterfaces map[rtnl.Family][]string
 	// lanNames lists, by family, the interfaces by which the site's packets arrive and leave.
 	lanNames map[rtnl.Family][]string

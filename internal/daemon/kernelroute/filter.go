@@ -13,21 +13,17 @@ var classByTable = map[uint32]kernelfilter.Class{
 	exclusiveTable: kernelfilter.ClassExclusive, sharedTable: kernelfilter.ClassShared, defaultTable: kernelfilter.ClassDefault,
 }
 
-// linkScopePrefixes are within a default route, but the kernel sends their packets by the interface that a socket names.
-var linkScopePrefixes = []netip.Prefix{
-	linkLocalPrefix, netip.MustParsePrefix("ff00::/8"), netip.MustParsePrefix("224.0.0.0/4"), netip.MustParsePrefix("255.255.255.255/32"),
-}
-
 // newFilterSpec returns the filter that drops what the rules and routes of g would not have sent.
-func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
+func (g *Guard) newFilterSpec(host *hostState, segments segmentPlan) kernelfilter.Spec {
 	spec := kernelfilter.Spec{
-		DeviceName: host.deviceName, LANs: g.LANInterfaces, Classes: make(map[netip.Prefix]kernelfilter.Class),
+		SegmentSpec: segments.filter,
+		DeviceName:  host.deviceName, LANs: g.LANInterfaces, Classes: make(map[netip.Prefix]kernelfilter.Class),
 		Exceptions: make(map[string][]netip.Prefix), OwnPrefixes: slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute),
 		UplinkSubnets: g.Underlay.Subnets, UplinkNeighbors: g.Underlay.listNeighbors(), TunnelPorts: g.Underlay.TunnelPorts,
 		SharedEndpoints: g.SharedEndpoints, SharedLocalPrefixes: g.SharedLocal,
 		SharedResolvers: slices.Concat(g.SharedResolvers, g.SpaceResolvers, g.Underlay.OverlappedRouters),
 	}
-	for _, prefix := range slices.Concat(linkScopePrefixes, g.Inventory.listOwnPrefixes()) {
+	for _, prefix := range slices.Concat(kernelfilter.LinkScopePrefixes, g.Inventory.listOwnPrefixes()) {
 		spec.Classes[prefix] = kernelfilter.ClassUnrestricted
 	}
 	for _, prefix := range spec.OwnPrefixes {

@@ -9,6 +9,7 @@
 //	guard.go      all combined into a Guard, which guard_file.go stores
 //	layout.go     a Guard as kernel rules and routes
 //	filter.go     a Guard as the packet filter that backs them up against other programs' rules
+//	segment*.go   the same three steps for the segments other than the default one
 //	apply.go      changes the kernel to match, in an order that opens no gap
 //	kernel.go     does all that once, at boot
 //	installer.go  repeats it after every change of the configuration or the host
@@ -30,8 +31,9 @@ type Guard struct {
 	Format    int       `json:"format"`
 	Inventory Inventory `json:"inventory"`
 	// LANInterfaces are the only ones, besides lo and the device, by which any packet may leave.
-	LANInterfaces []string  `json:"lan_interfaces,omitempty"`
-	LANSource     LANSource `json:"lan_source"`
+	LANInterfaces []string     `json:"lan_interfaces,omitempty"`
+	LANSource     LANSource    `json:"lan_source"`
+	SegmentLANs   []SegmentLAN `json:"segment_lans,omitempty"`
 	// FormerUplinks are those of the earlier release, while LANSource is LANSourcePending.
 	FormerUplinks []string `json:"former_uplinks,omitempty"`
 	// Shared lists the remote prefixes that also contain addresses of the underlay. The address space is always treated like those.
@@ -70,6 +72,7 @@ func newGuard(active *config.Config, inventory Inventory, endpoints []netip.Addr
 		host:  host, own: newPrefixSet(inventory.listOwnPrefixes()),
 		discarded: newPrefixSet(inventory.listDiscardedPrefixes()), space: newPrefixSet(inventory.listSpacePrefixes()),
 	}
+	b.SegmentLANs = host.segmentLANs
 	if host.lanSource == LANSourcePending {
 		b.FormerUplinks = host.formerUplinks
 	}

@@ -111,11 +111,16 @@ type hostState struct {
 	// boundLANNames holds the declared LANs that have the address of an uplink's port, and therefore count as uplinks.
 	boundLANNames []string
 	formerUplinks []string // set by migrateLANs
+	// wholeHost also has the interfaces of segmentLANs and the segments' devices, and segmentRoutes holds the routes through them.
+	wholeHost     *hostReading
+	segmentLANs   []SegmentLAN
+	segmentRoutes []rtnl.Route
 }
 
 // newHostState takes the guard of the previous pass or process, or nil.
-func newHostState(reading *hostReading, options Options, bindings []uplink.Binding, previous *Guard) *hostState {
+func newHostState(reading *hostReading, options Options, bindings []uplink.Binding, segmentLANs []SegmentLAN, previous *Guard) *hostState {
 	h := &hostState{hostReading: reading, deviceName: options.DeviceName, bindings: bindings, cleartextPrefixes: options.CleartextPrefixes}
+	h.setSegmentLANs(segmentLANs)
 	declaredNames := options.LANs
 	if h.lanSource = LANSourceSettings; declaredNames == nil {
 		declaredNames, h.lanSource = h.migrateLANs(previous)

@@ -25,8 +25,12 @@ type Options struct {
 	Site       mesh.SiteID
 	DeviceName string
 	GuardFile  string
-	// LANs names the interfaces that lead to the site. It is nil if the settings lack the list.
+	// LANs names the interfaces that lead to the site, in the default segment. It is nil if the settings lack the list.
 	LANs []string
+	// SegmentByLAN holds the lower-case name of the segment of each other LAN, and ImportTables a routing daemon's table for such a name.
+	// The caller must run WatchImportTables for them.
+	SegmentByLAN map[string]string
+	ImportTables map[string]uint32
 	// ListBindings returns the ports of the site's uplinks under a configuration. It must be safe for concurrent use.
 	ListBindings func(active *config.Config) []uplink.Binding
 	// CleartextPrefixes lists, by the name of an uplink's interface, the site's addresses whose decrypted packets may leave by it.
@@ -39,7 +43,7 @@ func (o Options) newHostState(reading *hostReading, active *config.Config, previ
 	if active != nil {
 		bindings = o.ListBindings(active)
 	}
-	return newHostState(reading, o, bindings, previous)
+	return newHostState(reading, o, bindings, o.resolveSegmentLANs(active, previous), previous)
 }
 
 // Handlers connects an Installer to the rest of the daemon. They are called from each pass, and SetProblem from CheckHost too.
@@ -59,6 +63,7 @@ type Installer struct {
 	handlers Handlers
 	// inputChanges requests a pass, and hostChanges one that reads the kernel. peerChanges is as inputChanges, but less urgent.
 	inputChanges, hostChanges, peerChanges chan struct{}
+	importChanges                          chan struct{} // follows a change of an import table
 	routeChanges                           chan struct{} // follows a change of routes
 
 	routes atomic.Pointer[rib.Table] // nil before SetRoutes
@@ -92,6 +97,7 @@ type passResult struct {
 	guard        *Guard
 	host         *hostState
 	filterSpec   kernelfilter.Spec
+	segments     segmentPlan
 	announcement *announcement
 	// guarded holds the prefixes, other than default routes, within which a new address of a peer changes the guard.
 	guarded    prefixSet
@@ -104,7 +110,8 @@ func NewInstaller(options Options, handlers Handlers, genesis *config.Config) (i
 	i = &Installer{
 		options: options, handlers: handlers, peerAddresses: make(map[mesh.SiteID][]netip.Addr), file: guardFile{path: options.GuardFile},
 		inputChanges: make(chan struct{}, 1), hostChanges: make(chan struct{}, 1), peerChanges: make(chan struct{}, 1),
-		routeChanges: make(chan struct{}, 1), learned: rtnl.TableWriter[learnedPlan]{Class: learnedClass},
+		routeChanges: make(chan struct{}, 1), importChanges: make(chan struct{}, 1),
+		learned: rtnl.TableWriter[learnedPlan]{Class: learnedClass},
 	}
 	if i.conn, err = rtnl.Dial(); err != nil {
 		return nil, err
@@ -151,7 +158,7 @@ func (i *Installer) SetConfig(active *config.Config, isCatchingUp bool) {
 // GuardVersion returns once the kernel and the guard file have the prefixes of next, or a pass has reported why not. A gateway
 // applies next only afterwards, so a crash at any time leaves every prefix of its version guarded. It is safe for concurrent use.
 func (i *Installer) GuardVersion(next *config.Config) {
-	if result := i.result.Load(); result != nil && result.config.HasSameInventory(next) {
+	if result := i.result.Load(); result != nil && hasSameKernelState(result.config, next) {
 		return
 	}
 	for {
@@ -163,9 +170,14 @@ func (i *Installer) GuardVersion(next *config.Config) {
 	}
 }
 
+// hasSameKernelState reports whether two versions need the same rules, routes and filter. Policies matter only for shared services.
+func hasSameKernelState(a, b *config.Config) bool {
+	return a.HasSameInventory(b) && (len(a.SharedServices()) == 0 || a.Policies.Digest() == b.Policies.Digest())
+}
+
 // replaceInput returns false if the input is no longer previous. It keeps a newer configuration, which GuardVersion has selected.
 func (i *Installer) replaceInput(previous *installerInput, next installerInput) bool {
-	if next.config.Version < previous.config.Version || previous.config.HasSameInventory(next.config) {
+	if next.config.Version < previous.config.Version || hasSameKernelState(previous.config, next.config) {
 		next.config = previous.config
 	}
 	if next == *previous {
@@ -199,7 +211,7 @@ func (i *Installer) RequestPass() { wakeup.Send(i.hostChanges) }
 // CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
 // It also has a deleted guard file written again. It must be called periodically. It is safe for concurrent use.
 func (i *Installer) CheckHost(delivery *Delivery) {
-	if i.file.isMissing() {
+	if result := i.result.Load(); i.file.isMissing() || result != nil && len(result.segments.filter.Segments) > 0 && enableMarkReflection() != nil {
 		i.RequestPass()
 	}
 	status := i.filter.ReadStatus(time.Now(), delivery.lanNames[rtnl.IPv4], delivery.lanNames[rtnl.IPv6])
@@ -259,22 +271,30 @@ func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, 
 	if hasRead = readsKernel || i.kernel == nil; hasRead {
 		var readErr error
 		deviceErr = i.handlers.RepairDevice()
-		if i.kernel, readErr = readKernel(i.conn, i.options.DeviceName); readErr != nil {
+		if i.kernel, readErr = readKernel(i.conn, i.options.DeviceName); readErr == nil {
+			readErr = i.kernel.readImportTables(i.options.ImportTables)
+		}
+		if readErr != nil {
+			i.kernel = nil
 			i.handlers.SetProblem(readiness.CauseRouteInstallation, readErr)
 			return nil, false, false
 		}
 	}
 	previous, result := i.result.Load(), i.planPass(*i.input.Load())
 	announced, i.kernel.announced = i.kernel.announced, nil
+	planner := newSegmentPlanner(result.installerInput, i.options.Site, result.host, i.kernel.importedRoutes)
+	segmentErr := i.kernel.prepareSegments(planner)
+	result.segments = planner.buildPlan(result.guard)
 
 	// The file comes first, so that a boot guards every prefix that has carried a packet.
 	fileErr := i.file.update(result.guard)
 	i.handlers.SetProblem(readiness.CauseGuardFile, fileErr)
 	var err error
-	if hasRead || !reflect.DeepEqual(previous.guard, result.guard) {
-		result.filterSpec = result.guard.newFilterSpec(result.host)
+	if hasRead || !reflect.DeepEqual(previous.guard, result.guard) || !reflect.DeepEqual(previous.segments, result.segments) {
+		result.filterSpec = result.guard.newFilterSpec(result.host, result.segments)
 		// Each layer is installed even if another fails.
-		err = cmp.Or(deviceErr, i.kernel.applyRouting(result.guard, result.host), i.filter.Install(result.filterSpec), i.filter.Lock(result.filterSpec))
+		err = cmp.Or(deviceErr, segmentErr, i.kernel.applyRouting(result.guard, result.host, result.segments),
+			i.filter.Install(result.filterSpec), i.filter.Lock(result.filterSpec))
 		i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
 	} else {
 		result.filterSpec = previous.filterSpec
@@ -284,7 +304,9 @@ func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, 
 	}
 	result.isComplete = err == nil && fileErr == nil
 	i.result.Store(result)
-	i.handlers.SetDelivery(result.host.describeDelivery(result.config, result.guard.Inventory))
+	delivery := result.host.describeDelivery(result.config, result.guard.Inventory)
+	planner.extendDelivery(delivery)
+	i.handlers.SetDelivery(delivery)
 	return announced, hasRead, result.isComplete
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 
@@ -15,10 +16,11 @@ import (
 
 // kernel is a netlink connection with one reading of the kernel's state.
 type kernel struct {
-	conn      *rtnl.Conn
-	reading   *hostReading
-	installed kernelState
-	announced []rtnl.Entry
+	conn           *rtnl.Conn
+	reading        *hostReading
+	installed      kernelState
+	announced      []rtnl.Entry
+	importedRoutes map[string][]rtnl.Route // by segment name
 }
 
 func readKernel(conn *rtnl.Conn, deviceName string) (k *kernel, err error) {
@@ -47,8 +49,8 @@ func withKernel(deviceName string, action func(k *kernel) error) error {
 }
 
 // applyRouting installs the rules and routes of guard. Unless it fails, k.installed is current afterwards.
-func (k *kernel) applyRouting(guard *Guard, host *hostState) error {
-	expected := kernelState{rules: guard.listRules(), routes: guard.listRoutes(host)}
+func (k *kernel) applyRouting(guard *Guard, host *hostState, segments segmentPlan) error {
+	expected := kernelState{rules: slices.Concat(segments.rules, guard.listRules()), routes: append(guard.listRoutes(host), segments.routes...)}
 	err := cmp.Or(k.setDeviceGroup(), applyState(k.conn, k.installed, expected))
 	k.installed = expected
 	return err
@@ -87,7 +89,10 @@ func InstallGuard(options Options, genesis *config.Config) error {
 		if host.lanSource != LANSourceNone {
 			guard.LANInterfaces = host.lanNames
 		}
-		return cmp.Or(k.applyRouting(guard, host), new(kernelfilter.Table).Install(guard.newFilterSpec(host)))
+		planner := newSegmentPlanner(installerInput{isCatchingUp: true}, options.Site, host, nil)
+		_ = k.prepareSegments(planner) // The segments are safe after a failure, and the gateway reports it.
+		segments := planner.buildPlan(guard)
+		return cmp.Or(k.applyRouting(guard, host, segments), new(kernelfilter.Table).Install(guard.newFilterSpec(host, segments)))
 	}))
 }
 

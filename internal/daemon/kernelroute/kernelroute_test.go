@@ -293,7 +293,7 @@ func FuzzParseGuard(f *testing.F) {
 			return
 		}
 		guard.listRules()
-		for _, route := range guard.listRoutes(newHostState(newHostReading(nil, nil, "device"), Options{}, nil, guard)) {
+		for _, route := range guard.listRoutes(newHostState(newHostReading(nil, nil, "device"), Options{}, nil, nil, guard)) {
 			if !route.Prefix.IsValid() {
 				t.Errorf("route %+v has an invalid prefix", route)
 			}

@@ -1,6 +1,7 @@
 package kernelroute
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -71,18 +72,21 @@ func (g *Guard) listRules() (rules []rtnl.Rule) {
 		if !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return rtnl.GetFamily(prefix) == family }) {
 			continue
 		}
-		for _, rule := range slices.Concat([]rtnl.Rule{{Priority: priorityEnd}}, g.listExemptions(), g.listLookups(family)) {
-			selector := rule.From
-			if rule.To.IsValid() {
-				selector = rule.To
-			}
-			if !selector.IsValid() || rtnl.GetFamily(selector) == family {
-				rule.Family, rule.Protocol = family, routeProtocol
-				rules = append(rules, rule)
-			}
-		}
+		all := slices.Concat([]rtnl.Rule{{Priority: priorityEnd}}, g.listExemptions(), g.listLookups(family))
+		rules = append(rules, selectFamilyRules(all, family)...)
 	}
 	return rules
+}
+
+// selectFamilyRules completes the rules whose addresses, if they have any, are of family.
+func selectFamilyRules(rules []rtnl.Rule, family rtnl.Family) (selected []rtnl.Rule) {
+	for _, rule := range rules {
+		if selector := cmp.Or(rule.To, rule.From); !selector.IsValid() || rtnl.GetFamily(selector) == family {
+			rule.Family, rule.Protocol = family, routeProtocol
+			selected = append(selected, rule)
+		}
+	}
+	return selected
 }
 
 // listExemptions returns the rules that pass the host's underlay traffic to the host's own rules and tables.

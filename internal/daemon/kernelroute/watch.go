@@ -2,9 +2,12 @@ package kernelroute
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
@@ -23,7 +26,8 @@ type pendingWork struct{ readsKernel, runsPass, repairsFilter bool }
 
 // Run follows every change until ctx is done. It leaves the guard installed.
 func (i *Installer) Run(ctx context.Context) {
-	routingChanges := rtnl.WatchRoutingChanges(ctx, append([]uint32{rtnl.MainTable, learnedTable}, ownTables...), i.conn, i.learned.Conn)
+	tables := slices.Concat([]uint32{rtnl.MainTable, learnedTable}, ownTables, listSegmentTables())
+	routingChanges := rtnl.WatchRoutingChanges(ctx, tables, i.conn, i.learned.Conn)
 	filterChanges := rtnl.WatchFilterChanges(ctx)
 	work := pendingWork{readsKernel: true}
 	var resumeTime time.Time
@@ -32,6 +36,8 @@ func (i *Installer) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-routingChanges:
+			work.readsKernel = true
+		case <-i.importChanges:
 			work.readsKernel = true
 		case <-filterChanges:
 			work.repairsFilter = true
@@ -55,6 +61,18 @@ func (i *Installer) Run(ctx context.Context) {
 			timer = time.After(max(settleDelay, time.Until(resumeTime)))
 		}
 	}
+}
+
+// WatchImportTables makes Run follow the changes of tables, the value of Options.ImportTables, until ctx is done.
+func (i *Installer) WatchImportTables(ctx context.Context, tables map[string]uint32) {
+	if len(tables) > 0 {
+		changes := rtnl.WatchRoutingChanges(ctx, slices.Collect(maps.Values(tables)), i.conn, i.learned.Conn)
+		wakeup.Send(i.importChanges) // for the changes before the watch
+		for range changes {
+			wakeup.Send(i.importChanges)
+		}
+	}
+	<-ctx.Done()
 }
 
 // doWork returns whether it had no problem.

@@ -4,14 +4,12 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
-const (
-	// maxLANCount bounds the rules of the packet filter, which has two for each LAN.
-	maxLANCount        = 256
-	defaultSegmentName = "default"
-)
+// maxLANCount bounds the rules of the packet filter, which has two for each LAN.
+const maxLANCount = 256
 
 // LAN is an interface that leads to the site. Decrypted packets may leave by it, and its packets may enter the mesh.
 type LAN struct {
@@ -43,12 +41,16 @@ func (s *Settings) setLANs(specs []lanSpec) error {
 
 func (s *Settings) addLAN(spec lanSpec) error {
 	lan := LAN{Interface: spec.Interface}
+	if !config.IsDefaultSegmentName(spec.Segment) {
+		if err := policy.ValidateSegmentName(spec.Segment); err != nil {
+			return yamlfile.PrefixPath("segment", err)
+		}
+		lan.Segment = policy.FoldName(spec.Segment)
+	}
 	switch {
 	case spec.Interface == "":
 		return yamlfile.Errorf("interface", "required: the name of an interface that leads to the site")
-	case !config.IsDefaultSegmentName(spec.Segment):
-		return yamlfile.Errorf("segment", "unknown segment %q, expected %s", spec.Segment, defaultSegmentName)
-	case slices.Contains(s.LANs, lan):
+	case slices.ContainsFunc(s.LANs, func(other LAN) bool { return other.Interface == spec.Interface }):
 		return yamlfile.Errorf("interface", "duplicate interface %q", spec.Interface)
 	case spec.Interface == s.Forwarder.Device:
 		return yamlfile.Errorf("interface", "%q is forwarder.device, expected an interface that leads to the site", spec.Interface)

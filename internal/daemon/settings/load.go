@@ -152,5 +152,8 @@ func validateInterfaceName(name string) error {
 	if len(name) > maxInterfaceNameLength || strings.ContainsAny(name, "/: \t") {
 		return fmt.Errorf("invalid interface name %q, expected at most %d bytes with no slash, colon or space", name, maxInterfaceNameLength)
 	}
+	if strings.HasPrefix(name, mesh.SegmentDevicePrefix) {
+		return fmt.Errorf("invalid interface name %q: those that start with %s are reserved for the segments", name, mesh.SegmentDevicePrefix)
+	}
 	return nil
 }

@@ -55,7 +55,7 @@ var expectedErrorsByText = map[string]string{
 	"redundancy: auto":                       ":1: redundancy",
 	"log_format: xml":                        ":1: log_format",
 	"lan: [{segment: default}]":              ":1: lan[0].interface: required",
-	"lan: [{interface: a, segment: guests}]": ":1: lan[0].segment: unknown segment",
+	"lan: [{interface: a, segment: gue.st}]": ":1: lan[0].segment: invalid segment name",
 	"lan: [{interface: a}, {interface: a}]":  ":1: lan[1].interface: duplicate",
 	"lan: [{interface: a}]\nuplinks: [{name: isp, interface: a}]": ":1: lan[0].interface: \"a\" is an uplink's interface",
 

@@ -42,7 +42,7 @@ func isSharedAddress(routes *rib.Table, address netip.Addr) bool {
 // findDenials returns the policies that would deny c if the local host had opened it, and if the remote one had.
 // It omits the direction that the initiator excludes.
 func (t *Table) findDenials(routes *rib.Table, c *connection) (local, remote *policy.Policy) {
-	if !routes.Policies.HasDenials() {
+	if !routes.HasDenials() {
 		return nil, nil
 	}
 	tuple := getOutboundTuple(&c.key)

@@ -21,9 +21,10 @@ type PeerAdapter interface {
 	HandleProbe(path mesh.Path, payload []byte) (answer []byte)
 }
 
-// appendHeader appends header in the format of site.
+// appendHeader appends header in the format of site. A site without segments would deliver a packet
+// of any segment to its default one, so such a packet keeps its header, for which that site drops it.
 func (f *Forwarder) appendHeader(buffer []byte, site mesh.SiteID, key *mesh.ConnectionKey, route *pathgroup.Route, header *wire.FlowHeader) []byte {
-	if adapter := f.options.Adapter; adapter != nil {
+	if adapter := f.options.Adapter; adapter != nil && header.Segment == mesh.DefaultSegment {
 		if adapted, isAdapted := adapter.AppendHeader(buffer, site, key, route, header); isAdapted {
 			return adapted
 		}

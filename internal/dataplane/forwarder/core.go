@@ -2,8 +2,6 @@ package forwarder
 
 import (
 	"context"
-	"net/netip"
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -106,12 +104,6 @@ func (f *Forwarder) Advance(now mesh.Time, active *rib.Table, isCatchingUp bool)
 		})
 		f.reviewFastGroups(now)
 	}
-}
-
-func hasGainedPrefix(previous, active *config.Config, id mesh.SiteID) bool {
-	before, after := previous.Site(id), active.Site(id)
-	return before != nil && after != nil &&
-		slices.ContainsFunc(after.Prefixes, func(prefix netip.Prefix) bool { return !slices.Contains(before.Prefixes, prefix) })
 }
 
 // HandleGroupEvent implements flow.Forwarder.

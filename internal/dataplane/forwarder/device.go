@@ -52,13 +52,46 @@ type tunInterface struct {
 
 // tunOutput coalesces and writes packets for one goroutine at a time.
 type tunOutput struct {
-	mutex  sync.Mutex
-	device tun.Device
+	mutex sync.Mutex
+	// descriptor is open until device, which takes 2 MB and enables the interface's offloads, owns it. It is -1 after that or Close.
+	descriptor int
+	device     tun.Device
+}
+
+// openDevice is tun.CreateTUN without its monitoring goroutines, which wake the process every second.
+func (o *tunOutput) openDevice() error {
+	if o.device != nil {
+		return nil
+	}
+	descriptor := o.descriptor
+	if o.descriptor = -1; descriptor < 0 {
+		return os.ErrClosed
+	}
+	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
+	if err == nil {
+		o.device = device
+	}
+	return err
+}
+
+func (o *tunOutput) Close() error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	descriptor := o.descriptor
+	if o.descriptor = -1; descriptor >= 0 {
+		return unix.Close(descriptor)
+	} else if o.device == nil {
+		return nil
+	}
+	return o.device.Close()
 }
 
 func (i *tunInterface) Write(buffers [][]byte, offset int) (int, error) {
 	output := i.lockOutput()
 	defer output.mutex.Unlock()
+	if err := output.openDevice(); err != nil {
+		return 0, err
+	}
 	return output.device.Write(buffers, offset)
 }
 
@@ -76,7 +109,7 @@ func (i *tunInterface) lockOutput() *tunOutput {
 
 func (i *tunInterface) Close() (err error) {
 	for _, output := range i.outputs {
-		err = errors.Join(err, output.device.Close())
+		err = errors.Join(err, output.Close())
 	}
 	for _, queue := range i.queues {
 		err = errors.Join(err, queue.file.Close())
@@ -84,7 +117,8 @@ func (i *tunInterface) Close() (err error) {
 	return err
 }
 
-func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
+// createInterface leaves the offloads off until the first write if isLazy, which suits the many devices of the segments.
+func createInterface(name string, mtu, queueCount int, isLazy bool) (*tunInterface, error) {
 	created := new(tunInterface)
 	err := created.addQueue(name, unix.IFF_TUN_EXCL)
 	switch {
@@ -95,7 +129,10 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	case err != nil:
 		return nil, fmt.Errorf("create TUN device %q: %w", name, err)
 	}
-	if err := created.openFiles(name, queueCount); err != nil {
+	if err = created.openFiles(name, queueCount); err == nil && !isLazy {
+		err = created.outputs[0].openDevice()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %d queues of TUN device %q: %w", queueCount, name, err), created.Close())
 	}
 	link, err := netlink.LinkByName(name)
@@ -135,7 +172,6 @@ func (i *tunInterface) addQueue(name string, flags uint16) error {
 	return err
 }
 
-// addOutput is tun.CreateTUN without its monitoring goroutines, which wake the process every second. It enables the offloads.
 func (i *tunInterface) addOutput(name string) error {
 	descriptor, request, err := openQueue(name, 0)
 	if err != nil {
@@ -145,11 +181,8 @@ func (i *tunInterface) addOutput(name string) error {
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETQUEUE, request); err != nil {
 		return errors.Join(err, unix.Close(descriptor))
 	}
-	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
-	if err == nil {
-		i.outputs = append(i.outputs, &tunOutput{device: device})
-	}
-	return err
+	i.outputs = append(i.outputs, &tunOutput{descriptor: descriptor})
+	return nil
 }
 
 // configureInterface changes only what differs, because each change is a notification that leads to another call.

@@ -7,6 +7,7 @@
 //	ingress.go  one per socket: receive, decrypt, check the addresses, track the connection, write the device; or relay
 //	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit, many through senderpool.go
 //	hold.go     one goroutine:  send the packets that waited for a placement or a query
+//	segment.go  one goroutine:  open and close the devices of the segments
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
 //	discovery.go one goroutine: send the probes that find each path's MTU
 //	validation.go one goroutine: send the queries that validate each path's DSCPs and ECN
@@ -45,6 +46,10 @@ type Options struct {
 	Codec  *datapath.Codec
 	Device Device
 	MTU    int // of Device
+	// GetSegmentRoutes returns the core's table of a segment other than the default one, and OpenSegmentDevice a new
+	// device like Device for it. Only Advance calls the first. If both are nil, such a segment passes no packet.
+	GetSegmentRoutes  func(mesh.SegmentID) *rib.Table
+	OpenSegmentDevice func(mesh.SegmentID) (Device, error)
 	// DeviceName is the network interface whose drops the Statistics include. It may be empty.
 	DeviceName string
 	Logger     *slog.Logger // nil discards the log
@@ -68,6 +73,7 @@ type Forwarder struct {
 	connections  atomic.Pointer[conntrack.Table]
 	isLANOpen    atomic.Bool // see Advance
 	defaultLAN   lan
+	segments     segmentState
 	ports        [mesh.MaxUplinks]atomic.Pointer[port]
 	uplinks      [mesh.MaxUplinks]uplinkState
 	core         coreState
@@ -106,6 +112,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.held.initialize()
+	f.segments.initialize()
 	f.refusals.totalLimiter, f.events.queued = rate.NewLimiter(totalErrorRate, totalErrorRate), make(chan flow.Event, maxQueuedEventCount)
 	f.config.Store(options.Config)
 	f.routes.Store(rib.NewStaticTable(options.Config))
@@ -118,7 +125,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	for _, queue := range options.Device.Queues() {
 		f.workers.Go(func() { f.runEgress(&f.defaultLAN, queue) })
 	}
-	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runValidation} {
+	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runSegments} {
 		f.workers.Go(func() { run(ctx) })
 	}
 	return f, ctx

@@ -18,6 +18,7 @@ const recreateInterval = time.Second
 type TUNDevice struct {
 	name    string
 	mtu     int
+	isLazy  bool // see createInterface
 	current atomic.Pointer[tunInterface]
 	closed  chan struct{}
 
@@ -32,12 +33,14 @@ type tunQueue struct {
 }
 
 // OpenDevice creates a TUN device with segmentation offloads and a queue for each core, and brings it up.
-func OpenDevice(name string, mtu int) (*TUNDevice, error) {
-	created, err := createInterface(name, mtu, min(runtime.GOMAXPROCS(0), maxQueueCount))
+func OpenDevice(name string, mtu int) (*TUNDevice, error) { return openDevice(name, mtu, false) }
+
+func openDevice(name string, mtu int, isLazy bool) (*TUNDevice, error) {
+	created, err := createInterface(name, mtu, min(runtime.GOMAXPROCS(0), maxQueueCount), isLazy)
 	if err != nil {
 		return nil, err
 	}
-	d := &TUNDevice{name: name, mtu: mtu, closed: make(chan struct{})}
+	d := &TUNDevice{name: name, mtu: mtu, isLazy: isLazy, closed: make(chan struct{})}
 	d.current.Store(created)
 	return d, nil
 }
@@ -71,21 +74,28 @@ func (q tunQueue) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	select {
-	case <-d.closed:
+	if d.isClosed() {
 		return os.ErrClosed
-	default:
 	}
 	if d.current.Load() != failed {
 		return nil
 	}
 	_ = failed.Close() // fails if Repair has closed it
-	created, err := createInterface(d.name, d.mtu, len(failed.queues))
+	created, err := createInterface(d.name, d.mtu, len(failed.queues), d.isLazy)
 	if err == nil {
 		d.current.Store(created)
 	}
 	d.recreateErr = err
 	return err
+}
+
+func (d *TUNDevice) isClosed() bool {
+	select {
+	case <-d.closed:
+		return true
+	default:
+		return false
+	}
 }
 
 // Write implements Device.
@@ -97,6 +107,9 @@ func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
 func (d *TUNDevice) Repair() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.isClosed() {
+		return nil
+	}
 	current := d.current.Load()
 	isPresent, err := configureInterface(d.name, current.index, d.mtu)
 	if !isPresent && err == nil {

@@ -17,7 +17,7 @@ type denialScan struct {
 
 // FindDenial returns the policy of version that denies flow, which may be inbound, or nil. version has the routes of the flow's segment.
 func (t *Table) FindDenial(version *rib.Table, flow *Flow) *policy.Policy {
-	if !version.Policies.HasDenials() {
+	if !version.HasDenials() {
 		return nil
 	}
 	var tuple policy.FiveTuple
@@ -31,7 +31,7 @@ func (t *Table) FindDenial(version *rib.Table, flow *Flow) *policy.Policy {
 }
 
 func (t *Table) findActiveDenial(flow *Flow) *policy.Policy {
-	if t.isCatchingUp || !t.config.Policies.HasDenials() {
+	if t.isCatchingUp || !t.config.HasDenials() {
 		return nil
 	}
 	return t.FindDenial(t.options.GetRoutes(flow.getSegment()), flow)
@@ -46,7 +46,7 @@ func (f *Flow) getSegment() mesh.SegmentID {
 
 // startDenialScan makes the next calls of Advance end the flows that the active version denies.
 func (t *Table) startDenialScan(now mesh.Time) {
-	t.denialScan = denialScan{isActive: t.config.Policies.HasDenials() && !t.isCatchingUp}
+	t.denialScan = denialScan{isActive: t.config.HasDenials() && !t.isCatchingUp}
 	if t.denialScan.isActive {
 		t.deadline = now
 	}

@@ -23,6 +23,9 @@ type Rule struct {
 	UDPSourcePort   uint16
 	// FirstICMPType and LastICMPType select the ICMP messages, of the rule's family, that the host itself sends.
 	FirstICMPType, LastICMPType uint8
+	IsICMP                      bool // selects all ICMP messages of the family
+	// Mark is compared with the bits of a packet's mark that MarkMask has.
+	Mark, MarkMask uint32
 
 	Table uint32
 	// MinPrefixLength makes the lookup in Table fail if its result has a shorter prefix.
@@ -92,6 +95,11 @@ func encodeRule(rule Rule) *message {
 		m.addBytes(unix.FRA_IP_PROTO, []byte{icmpProtocols[rule.Family]})
 		m.addBytes(unix.FRA_DPORT_RANGE, slices.Concat(nl.Uint16Attr(uint16(rule.FirstICMPType)<<8), nl.Uint16Attr(uint16(rule.LastICMPType)<<8|0xff)))
 	}
+	if rule.IsICMP {
+		m.addBytes(unix.FRA_IP_PROTO, []byte{icmpProtocols[rule.Family]})
+	}
+	m.addUint32(unix.FRA_FWMARK, rule.Mark)
+	m.addUint32(unix.FRA_FWMASK, rule.MarkMask)
 	m.addUint32(unix.FRA_SUPPRESS_IFGROUP, rule.SuppressedGroup)
 	if rule.MinPrefixLength > 0 {
 		m.addBytes(unix.FRA_SUPPRESS_PREFIXLEN, nl.Uint32Attr(uint32(rule.MinPrefixLength-1)))
@@ -129,9 +137,16 @@ func parseRule(data []byte) (Rule, bool) {
 			rule.Table = number
 		case attributeType == unix.FRA_SUPPRESS_PREFIXLEN && number != math.MaxUint32:
 			rule.MinPrefixLength = int(number) + 1
+		case attributeType == unix.FRA_IP_PROTO && len(value) == 1:
+			rule.IsICMP = value[0] == icmpProtocols[rule.Family]
+		case attributeType == unix.FRA_FWMARK:
+			rule.Mark = number
+		case attributeType == unix.FRA_FWMASK:
+			rule.MarkMask = number
 		case attributeType == unix.FRA_GOTO:
 			rule.Goto = number
 		}
 	}
+	rule.IsICMP = rule.IsICMP && rule.LastICMPType == 0
 	return rule, rule.Family == IPv4 || rule.Family == IPv6
 }

@@ -1,0 +1,323 @@
+package kernelroute
+
+import (
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// Each segment other than the default one has a TUN device and a routing table. That table takes every packet from the segment's
+// interfaces, and leads only to them. So it needs no list of guarded prefixes, and holds while the gateway is stopped.
+//
+// The rest of this package concerns the default segment, and sees the host without the interfaces and routes of the others.
+
+// SegmentLAN is a LAN of a segment other than the default one.
+type SegmentLAN struct {
+	Interface string `json:"interface"`
+	Segment   string `json:"segment"`
+	// ID is 0 while no configuration has had the segment. The LAN then passes no packet. A name keeps its ID in every version.
+	ID mesh.SegmentID `json:"id"`
+}
+
+// resolveSegmentLANs accepts nil for active and for previous. Settings that declare no LANs, as after a mistake, keep those of previous.
+func (o Options) resolveSegmentLANs(active *config.Config, previous *Guard) (lans []SegmentLAN) {
+	var previousLANs []SegmentLAN
+	if previous != nil {
+		previousLANs = previous.SegmentLANs
+	}
+	if o.LANs == nil {
+		return slices.Clone(previousLANs)
+	}
+	idByName := map[string]mesh.SegmentID{}
+	if active == nil || previous != nil && previous.Inventory.MeshID == hex.EncodeToString(active.MeshID[:]) {
+		for _, lan := range previousLANs {
+			idByName[lan.Segment] = lan.ID
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.SegmentByLAN)) {
+		lan := SegmentLAN{Interface: name, Segment: o.SegmentByLAN[name], ID: idByName[o.SegmentByLAN[name]]}
+		if active != nil && lan.ID == 0 {
+			lan.ID, _ = active.SegmentByName(lan.Segment)
+		}
+		lans = append(lans, lan)
+	}
+	return lans
+}
+
+// setSegmentLANs takes the interfaces of the other segments out of h. One that has the address of an uplink's port counts as an uplink.
+func (h *hostState) setSegmentLANs(lans []SegmentLAN) {
+	for _, lan := range lans {
+		if link, exists := h.findLink(lan.Interface); exists && h.isBound(link) {
+			h.boundLANNames = append(h.boundLANNames, lan.Interface)
+		} else {
+			h.segmentLANs = append(h.segmentLANs, lan)
+		}
+	}
+	h.wholeHost = h.hostReading
+	if len(h.segmentLANs) > 0 || slices.ContainsFunc(h.links, isSegmentDevice) {
+		h.hostReading = h.selectLinks(h.allRoutes, true, func(link uplink.Link) bool {
+			return !isSegmentDevice(link) && !slices.ContainsFunc(h.segmentLANs, func(lan SegmentLAN) bool { return lan.Interface == link.Name })
+		})
+		hasSegmentLink := func(nextHop rtnl.NextHop) bool {
+			return h.linkByIndex[nextHop.LinkIndex].Index != h.wholeHost.linkByIndex[nextHop.LinkIndex].Index
+		}
+		h.segmentRoutes = slices.DeleteFunc(slices.Clone(h.wholeHost.allRoutes), func(route rtnl.Route) bool {
+			return isLinkScope(route.Prefix) || !slices.ContainsFunc(route.NextHops, hasSegmentLink)
+		})
+	}
+}
+
+func isSegmentDevice(link uplink.Link) bool {
+	return strings.HasPrefix(link.Name, mesh.SegmentDevicePrefix)
+}
+
+func (r *hostReading) findLink(name string) (uplink.Link, bool) {
+	return uplink.Binding{Interface: name}.SelectLink(r.links)
+}
+
+// selectLinks returns a reading of only the links that isSelected accepts, with routes limited to their next hops.
+// isDefault retains the routes without a next hop, and those of links that are newer than r.
+func (r *hostReading) selectLinks(routes []rtnl.Route, isDefault bool, isSelected func(uplink.Link) bool) *hostReading {
+	var links []uplink.Link
+	isOmitted := make(map[int]bool)
+	for _, link := range r.links {
+		if isOmitted[link.Index] = !isSelected(link); !isOmitted[link.Index] {
+			links = append(links, link)
+		}
+	}
+	hasOmittedLink := func(nextHop rtnl.NextHop) bool {
+		omitted, isKnown := isOmitted[nextHop.LinkIndex]
+		return omitted || !isKnown && !isDefault
+	}
+	var selected []rtnl.Route
+	for _, route := range routes {
+		if slices.ContainsFunc(route.NextHops, hasOmittedLink) {
+			route.NextHops = slices.DeleteFunc(slices.Clone(route.NextHops), hasOmittedLink)
+		}
+		if len(route.NextHops) > 0 || route.Type != rtnl.RouteUnicast && isDefault {
+			selected = append(selected, route)
+		}
+	}
+	return newHostReading(links, selected, r.device.Name)
+}
+
+// segmentState is one segment on the host.
+type segmentState struct {
+	kernelfilter.Segment
+	// lans holds the segment's LANs, and their routes in the main table and in the segment's import table.
+	lans   *hostReading
+	device uplink.Link // zero if it does not exist
+}
+
+// segmentPlan is what the kernel needs for the segments. The zero value is for a host that has only the default one.
+type segmentPlan struct {
+	kernelState
+	filter kernelfilter.SegmentSpec
+}
+
+// segmentPlanner derives a segmentPlan. It has no configuration while the gateway is catching
+// up, because an old version could allow a shared service that a newer one does not.
+type segmentPlanner struct {
+	segmentPlan
+	config   *config.Config
+	site     mesh.SiteID
+	host     *hostState
+	segments []*segmentState // in ID order
+}
+
+// newSegmentPlanner accepts a nil input.config. importedRoutes holds the routes of Options.ImportTables by segment name.
+func newSegmentPlanner(input installerInput, site mesh.SiteID, host *hostState, importedRoutes map[string][]rtnl.Route) *segmentPlanner {
+	p := &segmentPlanner{config: input.config, site: site, host: host}
+	if input.isCatchingUp {
+		p.config = config.NewEmpty()
+	}
+	segmentByID := make(map[mesh.SegmentID]*segmentState)
+	getSegment := func(id mesh.SegmentID, name string) *segmentState {
+		if segmentByID[id] == nil {
+			segmentByID[id] = &segmentState{Segment: kernelfilter.Segment{ID: id, Name: strings.ToLower(name)}}
+		}
+		return segmentByID[id]
+	}
+	for _, lan := range host.segmentLANs {
+		if lan.ID == 0 {
+			p.filter.ClosedInterfaces = append(p.filter.ClosedInterfaces, lan.Interface)
+		} else {
+			segment := getSegment(lan.ID, lan.Segment)
+			segment.LANs = append(segment.LANs, lan.Interface)
+		}
+	}
+	for _, id := range p.config.ListSiteSegments(site) {
+		if id != mesh.DefaultSegment {
+			getSegment(id, p.config.SegmentName(id))
+		}
+	}
+	whole := host.wholeHost
+	for _, id := range slices.Sorted(maps.Keys(segmentByID)) {
+		segment := segmentByID[id]
+		segment.device, _ = whole.findLink(mesh.GetSegmentDeviceName(id))
+		segment.lans = whole.selectLinks(slices.Concat(host.segmentRoutes, importedRoutes[segment.Name]), false,
+			func(link uplink.Link) bool { return slices.Contains(segment.LANs, link.Name) })
+		p.segments = append(p.segments, segment)
+	}
+	for _, link := range whole.links {
+		if isSegmentDevice(link) && !slices.ContainsFunc(p.segments, func(segment *segmentState) bool { return segment.device.Index == link.Index }) {
+			p.filter.ClosedInterfaces = append(p.filter.ClosedInterfaces, link.Name)
+		}
+	}
+	return p
+}
+
+func isLinkScope(prefix netip.Prefix) bool {
+	return slices.ContainsFunc(kernelfilter.LinkScopePrefixes, func(outer netip.Prefix) bool {
+		return outer.Bits() <= prefix.Bits() && outer.Contains(prefix.Addr())
+	})
+}
+
+func (p *segmentPlanner) hasSegments() bool {
+	return len(p.segments)+len(p.filter.ClosedInterfaces) > 0
+}
+
+// closeSegments makes all their interfaces pass no packet.
+func (p *segmentPlanner) closeSegments() {
+	for _, segment := range p.segments {
+		p.filter.ClosedInterfaces = append(append(p.filter.ClosedInterfaces, segment.LANs...), mesh.GetSegmentDeviceName(segment.ID))
+	}
+	p.segments, p.config = nil, config.NewEmpty()
+}
+
+// buildPlan must be called once. guard is that of the default segment.
+func (p *segmentPlanner) buildPlan(guard *Guard) segmentPlan {
+	if !p.hasSegments() {
+		return segmentPlan{}
+	}
+	p.assignAddresses()
+	p.addExports()
+	for _, segment := range p.segments {
+		p.addSegmentTable(segment)
+		p.filter.Segments = append(p.filter.Segments, segment.Segment)
+	}
+	p.addMaskingTables(guard)
+	p.addRules(guard)
+	for index := range p.routes {
+		p.routes[index].Protocol = routeProtocol
+	}
+	return p.segmentPlan
+}
+
+func (p *segmentPlanner) assignAddresses() {
+	ownerCounts := make(map[netip.Prefix]int)
+	countAddresses := func(reading *hostReading) (addresses []netip.Prefix) {
+		for _, link := range reading.links {
+			for _, address := range link.Addresses {
+				if !address.Addr().IsLinkLocalUnicast() {
+					addresses = append(addresses, newHostPrefix(address.Addr()))
+				}
+			}
+		}
+		addresses = config.SortPrefixes(addresses)
+		for _, address := range addresses {
+			ownerCounts[address]++
+		}
+		return addresses
+	}
+	countAddresses(p.host.hostReading)
+	for _, segment := range p.segments {
+		segment.Addresses = countAddresses(segment.lans)
+	}
+	for _, segment := range p.segments {
+		segment.ExclusiveAddresses = slices.DeleteFunc(slices.Clone(segment.Addresses), func(address netip.Prefix) bool { return ownerCounts[address] > 1 })
+	}
+}
+
+// findSegment returns nil for the default segment.
+func (p *segmentPlanner) findSegment(id mesh.SegmentID) *segmentState {
+	if index := slices.IndexFunc(p.segments, func(segment *segmentState) bool { return segment.ID == id }); index >= 0 {
+		return p.segments[index]
+	}
+	return nil
+}
+
+// listServedSharedServices returns the shared services of the site.
+func (p *segmentPlanner) listServedSharedServices() []*config.Service {
+	return slices.DeleteFunc(slices.Clone(p.config.SharedServices()), func(service *config.Service) bool {
+		return !slices.Contains(service.Sites, p.site) || len(service.Prefixes) == 0
+	})
+}
+
+func (p *segmentPlanner) addExports() {
+	var exported []netip.Prefix
+	for _, service := range p.listServedSharedServices() {
+		index := slices.IndexFunc(p.filter.Exports, func(export kernelfilter.Export) bool { return export.Segment == service.Segment })
+		if index < 0 {
+			export := kernelfilter.Export{Segment: service.Segment, LANs: p.host.lanNames}
+			if owner := p.findSegment(service.Segment); owner != nil {
+				export.LANs = owner.LANs
+			}
+			index, p.filter.Exports = len(p.filter.Exports), append(p.filter.Exports, export)
+		}
+		p.filter.Exports[index].Prefixes = append(p.filter.Exports[index].Prefixes, service.Prefixes...)
+		exported = append(exported, service.Prefixes...)
+	}
+	for _, rule := range p.config.Policies.ListSharedServiceRules(p.config.Site(p.site).Origin()) {
+		isExported := func(prefix netip.Prefix) bool { return slices.ContainsFunc(exported, prefix.Overlaps) }
+		if prefixes := rule.Match.DestinationPrefixes; len(exported) > 0 && (prefixes == nil || slices.ContainsFunc(prefixes, isExported)) {
+			p.filter.SharedServiceRules = append(p.filter.SharedServiceRules, rule)
+		}
+	}
+}
+
+// extendDelivery adds the segments to the description of the default one.
+func (p *segmentPlanner) extendDelivery(delivery *Delivery) {
+	delivery.isRoutableInSegment = make(map[segmentPrefix]bool)
+	for _, segment := range p.segments {
+		for _, route := range segment.lans.bestRoutes {
+			family, name := rtnl.GetFamily(route.Prefix), segment.lans.linkByIndex[route.NextHops[0].LinkIndex].Name
+			if !slices.Contains(delivery.ForwardingInterfaces[family], name) {
+				delivery.ForwardingInterfaces[family] = append(delivery.ForwardingInterfaces[family], name)
+			}
+		}
+	}
+	for service := range p.config.Services() {
+		if segment := p.findSegment(service.Segment); segment != nil && slices.Contains(service.Sites, p.site) {
+			for _, prefix := range service.Prefixes {
+				routes := segment.lans.clipRoutes(prefix)
+				delivery.isRoutableInSegment[segmentPrefix{segment.ID, prefix}] = slices.ContainsFunc(routes, segment.lans.isWorking)
+			}
+		}
+	}
+	site := p.config.Site(p.site)
+	for _, lan := range p.host.segmentLANs {
+		if delivery.SettingErr == nil && site != nil && (lan.ID == 0 || !site.ListsSegment(lan.ID)) {
+			delivery.SettingErr = fmt.Errorf("interface %s is in segment %q, which the inventory does not give this site, so it reaches no other site; "+
+				"correct the setting lan, or run 'pathmesh site set %s segments.%s.prefixes=PREFIX'", lan.Interface, lan.Segment, site.Name, lan.Segment)
+		}
+	}
+}
+
+type segmentPrefix struct {
+	segment mesh.SegmentID
+	prefix  netip.Prefix
+}
+
+// CheckSegmentPrefix is CheckPrefix for the prefix of a service in any segment.
+func (d *Delivery) CheckSegmentPrefix(segment mesh.SegmentID, prefix netip.Prefix, faults ForwardingFaults) error {
+	if d == nil || segment == mesh.DefaultSegment {
+		return d.CheckPrefix(prefix, faults)
+	}
+	if isRoutable, isKnown := d.isRoutableInSegment[segmentPrefix{segment, prefix}]; isKnown && !isRoutable {
+		return fmt.Errorf("no working route to %v", prefix)
+	}
+	if prefix.Addr().Is4() && faults.IPv4 || prefix.Addr().Is6() && faults.IPv6 {
+		return fmt.Errorf("forwarding to %v is off", prefix)
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package kernelroute
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+const sysctlDirectory = "/proc/sys/net/"
+
+// isSysctlOff reports false for a setting that the kernel lacks, as without IPv6.
+func isSysctlOff(path string) bool {
+	value, err := os.ReadFile(sysctlDirectory + path)
+	return !errors.Is(err, fs.ErrNotExist) && string(bytes.TrimSpace(value)) != "1"
+}
+
+// enableMarkReflection makes the kernel route an ICMP reply by the mark of the packet that caused it.
+// Without that, an error that quotes a packet of one segment would go to the host with the sender's address in the default one.
+func enableMarkReflection() error {
+	for _, family := range []string{"ipv4", "ipv6"} {
+		if path := family + "/fwmark_reflect"; isSysctlOff(path) {
+			if err := os.WriteFile(sysctlDirectory+path, []byte("1"), 0); err != nil {
+				return fmt.Errorf("the segments pass no packet until net.%s.fwmark_reflect=1 is set: %w", family, err)
+			}
+		}
+	}
+	return nil
+}
+
+// prepareSegments sets what the kernel needs besides rules, routes and the filter. If isolation depends on a setting that fails, it closes them.
+func (k *kernel) prepareSegments(planner *segmentPlanner) (err error) {
+	if !planner.hasSegments() {
+		return nil
+	}
+	if err := enableMarkReflection(); err != nil {
+		planner.closeSegments()
+		return err
+	}
+	// Reverse path filtering would look the client of a shared service up in the service's segment.
+	for _, segment := range planner.segments {
+		for _, link := range append(slices.Clone(segment.lans.links), segment.device) {
+			if link.Index != 0 && isSysctlOff("ipv4/conf/"+link.Name+"/src_valid_mark") {
+				err = cmp.Or(err, k.conn.EnableSourceValidationMark(link.Index))
+			}
+		}
+	}
+	return err
+}
+
+// readImportTables takes the value of Options.ImportTables.
+func (k *kernel) readImportTables(tables map[string]uint32) error {
+	k.importedRoutes = make(map[string][]rtnl.Route)
+	for name, table := range tables {
+		routes, err := k.conn.ListMatchingRoutes(table, func(route rtnl.Route) bool {
+			return route.Protocol != routeProtocol && !isLinkScope(route.Prefix)
+		})
+		if k.importedRoutes[name] = routes; err != nil {
+			return err
+		}
+	}
+	return nil
+}
