@@ -96,6 +96,13 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	}
 }
 
+func TestForwarderFollowsItsSettings(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("the test requires nft")
+	}
+	runInNamespaces(t, append(readGuideSteps(t)[:guideSetupStepCount], readTextFile(t, "testdata/settings.sh")))
+}
+
 func TestUplinksFollowKernelInterfaces(t *testing.T) {
 	runInNamespaces(t, append(readGuideSteps(t)[:guideSetupStepCount], readTextFile(t, "testdata/interfaces.sh")))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -44,7 +43,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	codec, adapter := datapath.NewCodec(d.site), legacy.NewPacketAdapter(clock.Read, d.loop.Wake)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
+		Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
 		GetSegmentRoutes:  func(segment mesh.SegmentID) *rib.Table { return d.gateway.Routes().Table(segment) },
 		OpenSegmentDevice: devices.OpenSegmentDevice,
 	})
@@ -52,6 +51,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
 	d.portOptions.SetDataSockets, d.portOptions.DataShardCount = dataPlane.SetUplinkSockets, len(device.Queues())
 	d.portOptions.SelectTrafficClass, d.portOptions.DeferTransfer = dataPlane.SelectControlClass, dataPlane.DeferTransfer
+	d.followForwarderSettings(dataPlane, devices)
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
@@ -76,13 +76,6 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		}
 	})
 	return nil
-}
-
-func convertDSCPRules(specs []settings.DSCPRule) (rules []forwarder.DSCPRule) {
-	for _, spec := range specs {
-		rules = append(rules, forwarder.DSCPRule{Carrier: spec.Carrier, Priorities: spec.Priorities, DSCP: *spec.Value})
-	}
-	return rules
 }
 
 func isCatchingUp(g *gateway.Gateway) bool {

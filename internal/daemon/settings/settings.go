@@ -100,6 +100,3 @@ func (s *Settings) HasSameInterfaces(other *Settings) bool {
 	return slices.Equal(s.Uplinks, other.Uplinks) && reflect.DeepEqual(s.LANs, other.LANs) &&
 		slices.Equal(s.Forwarder.CleartextRoutes, other.Forwarder.CleartextRoutes)
 }
-
-// DSCPRule is an element of Forwarder.DSCP.
-type DSCPRule = config.DSCPRule

@@ -12,24 +12,30 @@ type DeviceSet struct {
 	defaultDevice *TUNDevice
 
 	mutex    sync.Mutex
+	mtu      int
 	segments map[mesh.SegmentID]*TUNDevice // may hold closed devices
 	openErr  error                         // of the last attempt
 }
 
 // NewDeviceSet returns a DeviceSet whose devices have the MTU of defaultDevice.
 func NewDeviceSet(defaultDevice *TUNDevice) *DeviceSet {
-	return &DeviceSet{defaultDevice: defaultDevice, segments: make(map[mesh.SegmentID]*TUNDevice)}
+	return &DeviceSet{defaultDevice: defaultDevice, mtu: defaultDevice.mtu, segments: make(map[mesh.SegmentID]*TUNDevice)}
 }
 
 // OpenSegmentDevice is the value of Options.OpenSegmentDevice.
 func (s *DeviceSet) OpenSegmentDevice(segment mesh.SegmentID) (Device, error) {
-	device, err := openDevice(mesh.GetSegmentDeviceName(segment), s.defaultDevice.mtu, true)
+	s.mutex.Lock()
+	mtu := s.mtu
+	s.mutex.Unlock()
+	device, err := openDevice(mesh.GetSegmentDeviceName(segment), mtu, true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.openErr = err; err != nil {
 		return nil, err
 	}
-	s.segments[segment] = device
+	if s.segments[segment] = device; mtu != s.mtu {
+		s.openErr = device.repairWithMTU(s.mtu)
+	}
 	return device, nil
 }
 
@@ -37,9 +43,24 @@ func (s *DeviceSet) OpenSegmentDevice(segment mesh.SegmentID) (Device, error) {
 func (s *DeviceSet) Repair() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := cmp.Or(s.defaultDevice.Repair(), s.openErr)
+	err := cmp.Or(s.defaultDevice.repairWithMTU(s.mtu), s.openErr)
 	for _, device := range s.segments {
-		err = cmp.Or(err, device.Repair())
+		err = cmp.Or(err, device.repairWithMTU(s.mtu))
 	}
 	return err
+}
+
+// SetMTU changes the MTU of every device. After an error, Repair tries again.
+func (s *DeviceSet) SetMTU(mtu int) error {
+	s.mutex.Lock()
+	s.mtu = mtu
+	s.mutex.Unlock()
+	return s.Repair()
+}
+
+func (d *TUNDevice) repairWithMTU(mtu int) error {
+	d.mutex.Lock()
+	d.mtu = mtu
+	d.mutex.Unlock()
+	return d.Repair()
 }

@@ -67,7 +67,7 @@ func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive
 	isUsable := t.selectRoute(route)
 	maxSize := ethernetMTU - mesh.IPv6HeadersSize
 	if isUsable {
-		maxSize = max(ethernetMTU-mesh.GetHeadersSize(t.hop.Endpoint), t.forwarder.options.MTU+numberedHeaderSize+t.hop.Overhead)
+		maxSize = max(ethernetMTU-mesh.GetHeadersSize(t.hop.Endpoint), t.forwarder.getMTU()+numberedHeaderSize+t.hop.Overhead)
 	}
 	round, isActive = active.mtu.Advance(t.routeTime, maxSize)
 	if isUsable && round.ProbeSize != 0 {
@@ -99,10 +99,10 @@ func (w *ingress) handleProbe(now mesh.Time, route datapath.Route, payload []byt
 func (f *Forwarder) selectConnectionMTU(path mesh.Path) int {
 	if mtu := f.options.Codec.GetPathMTU(path); mtu != nil {
 		if size, _ := mtu.GetResult(); size != 0 {
-			return min(f.options.MTU, size-datapath.GetOverhead(path)-numberedHeaderSize)
+			return min(f.getMTU(), size-datapath.GetOverhead(path)-numberedHeaderSize)
 		}
 	}
-	return f.options.MTU
+	return f.getMTU()
 }
 
 // RefreshPathMTU starts a search on path unless the result is younger than maxAge. It is safe for concurrent use.

@@ -131,7 +131,7 @@ func (w *egress) acceptPacket(read *frame, header *ippacket.Header) {
 		return
 	}
 	if header.TCPFlags&ippacket.FlagSYN != 0 && !read.offload.IsSegmented() {
-		header.ClampMSS(w.segmenter.CompletePacket(read.packet, read.offload)[0], w.options.MTU)
+		header.ClampMSS(w.segmenter.CompletePacket(read.packet, read.offload)[0], w.getMTU())
 		read.offload = ippacket.Offload{}
 	}
 	if w.held.appendBehind(w.Forwarder, w.lan.segment, header, read) {

@@ -53,8 +53,6 @@ type Options struct {
 	// DeviceName is the network interface whose drops the Statistics include. It may be empty.
 	DeviceName string
 	Logger     *slog.Logger // nil discards the log
-	// DSCPRules override the outer DSCP. The first that matches a packet applies.
-	DSCPRules []DSCPRule
 	// Adapter serves the sites whose wire version precedes wire.GroupVersion. It may be nil.
 	Adapter PeerAdapter
 	// OnEvent receives the decisions and moves of the forwarder's flows (events.go). Advance calls it, unless it is nil.
@@ -82,6 +80,7 @@ type Forwarder struct {
 	refusals     refusalReporter
 	copies       copyStates
 	counters     counters
+	settings     liveSettings
 	kernelDrops  kernelDrops
 	deviceOutput deviceOutput
 	validation   validationState
@@ -121,7 +120,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 		f.workers.Go(func() { f.runScheduler(ctx, index) })
 	}
 	f.configureUplinks(options.Config)
-	f.reportUnusedDSCPRules()
+	f.SetMTU(options.MTU)
 	for _, queue := range options.Device.Queues() {
 		f.workers.Go(func() { f.runEgress(&f.defaultLAN, queue) })
 	}

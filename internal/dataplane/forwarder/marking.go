@@ -12,38 +12,21 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// DSCPRule replaces the outer DSCP, which is otherwise that of the inner packet, on the uplinks of one carrier.
-type DSCPRule struct {
-	Carrier    string
-	Priorities []int // empty for all
-	DSCP       policy.DSCP
-}
-
 // dscpTable holds the outer DSCP of each priority on one uplink. An element is nil if the DSCP is copied.
 type dscpTable [mesh.PriorityCount]*policy.DSCP
 
 // newDSCPTable gives each priority the first rule that matches it.
-func newDSCPTable(rules []DSCPRule, carrier string) *dscpTable {
+func newDSCPTable(rules []config.DSCPRule, carrier string) *dscpTable {
 	table := new(dscpTable)
 	for priority := range table {
-		index := slices.IndexFunc(rules, func(rule DSCPRule) bool {
+		index := slices.IndexFunc(rules, func(rule config.DSCPRule) bool {
 			return strings.EqualFold(rule.Carrier, carrier) && (len(rule.Priorities) == 0 || slices.Contains(rule.Priorities, priority))
 		})
 		if index >= 0 {
-			table[priority] = &rules[index].DSCP
+			table[priority] = rules[index].Value
 		}
 	}
 	return table
-}
-
-// reportUnusedDSCPRules only warns, because a later version of the inventory may add the carrier.
-func (f *Forwarder) reportUnusedDSCPRules() {
-	uplinks := listUplinks(f.options.Config, f.options.Site)
-	for _, rule := range f.options.DSCPRules {
-		if !slices.ContainsFunc(uplinks[:], func(uplink config.Uplink) bool { return strings.EqualFold(uplink.Carrier, rule.Carrier) }) {
-			f.options.Logger.Warn("no uplink of this site in the genesis file has the carrier of a DSCP rule", "carrier", rule.Carrier)
-		}
-	}
 }
 
 // getOuterClass keeps the ECN field, as the normal mode of RFC 6040 does.

@@ -42,7 +42,7 @@ func (f *Forwarder) configureUplinks(active *config.Config) {
 	uplinks := listUplinks(active, f.options.Site)
 	for index := range f.uplinks {
 		uplink := &f.uplinks[index]
-		uplink.dscps.Store(newDSCPTable(f.options.DSCPRules, uplinks[index].Carrier))
+		uplink.dscps.Store(newDSCPTable(f.settings.dscpRules, uplinks[index].Carrier))
 		uplink.mutex.Lock()
 		uplink.scheduler.SetCapacity(clock.Read(), uplinks[index].Capacity)
 		uplink.mutex.Unlock()
