@@ -68,6 +68,8 @@ type Options struct {
 	Executor mesh.Executor
 	// GroupMemory holds the path groups, and should outlast a crash. If it is nil, they end with the Gateway.
 	GroupMemory mesh.RuntimeMemory
+	// MaxFlows is that of flow.Options.
+	MaxFlows int
 	// HasLostState means that an earlier process may have had flows that GroupMemory lacks.
 	HasLostState bool
 	// Exactly one of Sender and Threads is set.
@@ -186,7 +188,7 @@ func (g *Gateway) startFlows(now mesh.Time, random rand.Source, options *Options
 	flowOptions := flow.Options{
 		Site: options.Site, GetRoutes: g.routes.Table, Random: random, Selector: (*lockingSelector)(g), Sender: g.adapter,
 		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnPathUse: g.shards.RecordPathUse,
-		HasSession: func(site mesh.SiteID) bool { return g.transport.GetWireVersion(site) != 0 },
+		MaxFlows: options.MaxFlows, HasSession: func(site mesh.SiteID) bool { return g.transport.GetWireVersion(site) != 0 },
 	}
 	if flowOptions.Memory == nil {
 		flowOptions.Memory = new(mesh.HeapMemory)

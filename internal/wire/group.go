@@ -74,6 +74,8 @@ type GroupRecord struct {
 	Member   GroupMember
 	Key      mesh.ConnectionKey // optional in a join
 	Answer   TupleAnswer
+	// IsTableFull replaces the cause of a RecordDeny: the sender has no room for the flow.
+	IsTableFull bool
 }
 
 // GroupState is all that the two ends of a group share. Each measures its rate.
@@ -128,6 +130,8 @@ const (
 	joinHasKey      = 0x08
 	joinHasParent   = 0x10
 	joinIsForwarded = 0x20
+
+	denyIsTableFull = 0x08
 
 	decisionReasonMask    = 0x1f
 	decisionIsProvisional = 0x20
@@ -203,6 +207,8 @@ func (c *groupCodecState) appendRecord(data []byte, record *GroupRecord) []byte 
 		data, mask = c.appendState(data, &record.State)
 	case RecordJoin:
 		data, mask = c.appendJoin(data, record)
+	case RecordDeny:
+		mask = encodeFlag(record.IsTableFull, denyIsTableFull)
 	case RecordQuery:
 		data = appendConnectionKey(data, &record.Key)
 	case RecordAnswer:
@@ -300,6 +306,8 @@ func (c *groupCodecState) readRecord(reader *Reader, sender mesh.SiteID) GroupRe
 		if mask&joinHasKey != 0 {
 			record.Key = readConnectionKey(reader)
 		}
+	case RecordDeny:
+		record.IsTableFull = mask&denyIsTableFull != 0
 	case RecordQuery:
 		record.Key = readConnectionKey(reader)
 	case RecordAnswer:

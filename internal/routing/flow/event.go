@@ -70,6 +70,8 @@ const (
 	CauseExpired
 	// CauseSiteRevoked means that the remote site left the inventory.
 	CauseSiteRevoked
+	// CausePeerTableFull means that the remote site has no room for the flow.
+	CausePeerTableFull
 	// CauseSuperseded means that both ends opened the tuple and the remote site owns it.
 	CauseSuperseded
 	// CauseDenied means that a policy denies the flow, in the version of either end.
@@ -78,7 +80,7 @@ const (
 
 // String returns the name that the API uses.
 func (c CloseCause) String() string {
-	return [...]string{"closed", "expired", "site_revoked", "superseded", "denied"}[c]
+	return [...]string{"closed", "expired", "site_revoked", "peer_table_full", "superseded", "denied"}[c]
 }
 
 // Event reports a change of the table, with the flow's state after the change.

@@ -102,7 +102,7 @@ func (t *Table) handleGroupEvent(event pathgroup.Event) {
 func convertCause(cause pathgroup.Cause) CloseCause {
 	return [...]CloseCause{
 		pathgroup.CauseClosed: CauseClosed, pathgroup.CauseExpired: CauseExpired,
-		pathgroup.CauseSiteRevoked: CauseSiteRevoked, pathgroup.CauseDenied: CauseDenied,
+		pathgroup.CauseSiteRevoked: CauseSiteRevoked, pathgroup.CauseDenied: CauseDenied, pathgroup.CausePeerTableFull: CausePeerTableFull,
 	}[cause]
 }
 

@@ -39,6 +39,8 @@ const (
 	CauseSiteRevoked
 	// CauseDenied means that a policy denies the member, in the version of either end.
 	CauseDenied
+	// CausePeerTableFull means that the remote site has no room for the member.
+	CausePeerTableFull
 )
 
 // Event reports a change of the table. Its pointers show the state after the change.

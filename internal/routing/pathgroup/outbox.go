@@ -65,15 +65,16 @@ func (d *delivery) isAcknowledged() bool { return d.ackedRevision == d.revision 
 // notice is an item that reports the end of a group or member.
 type notice struct {
 	delivery
-	kind       wire.GroupRecordKind
-	label      mesh.GroupLabel
-	memberID   MemberID
-	isObsolete func() bool // optional
+	kind        wire.GroupRecordKind
+	label       mesh.GroupLabel
+	memberID    MemberID
+	isTableFull bool
+	isObsolete  func() bool // optional
 }
 
 // fillRecord implements item.
 func (n *notice) fillRecord(_ mesh.SiteID, record *wire.GroupRecord) bool {
-	record.Kind, record.Label, record.MemberID = n.kind, n.label, uint64(n.memberID)
+	record.Kind, record.Label, record.MemberID, record.IsTableFull = n.kind, n.label, uint64(n.memberID), n.isTableFull
 	return n.isObsolete == nil || !n.isObsolete()
 }
 

@@ -161,7 +161,11 @@ func (t *Table) applyRecord(now mesh.Time, site mesh.SiteID, sequence uint64, re
 		}
 	case wire.RecordDeny:
 		if member := t.FindMember(MemberID(record.MemberID)); member != nil && member.group.Site() == site {
-			t.RemoveMember(now, member, CauseDenied)
+			cause := CauseDenied
+			if record.IsTableFull {
+				cause = CausePeerTableFull
+			}
+			t.RemoveMember(now, member, cause)
 		}
 	default:
 		return false
@@ -232,7 +236,8 @@ func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, reco
 		t.emitEvent(now, Event{Kind: EventSplit, Group: mirror, Previous: parent.Route, Member: newMember(record)})
 		return true
 	case member == nil:
-		return t.addInboundMember(now, mirror, sequence, record)
+		t.addInboundMember(now, mirror, sequence, record)
+		return true
 	}
 	if member.recordSequence == 0 {
 		state.orphanCount--
@@ -247,11 +252,8 @@ func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, reco
 	return true
 }
 
-func (t *Table) addInboundMember(now mesh.Time, mirror *Group, sequence uint64, record *wire.GroupRecord) bool {
+func (t *Table) addInboundMember(now mesh.Time, mirror *Group, sequence uint64, record *wire.GroupRecord) {
 	state := t.getSiteState(mirror.Site())
-	if state.inboundCount >= siteShareFactor*(t.options.MaxMembers-len(t.inboundMembers.byID)) {
-		return false
-	}
 	if !record.Key.IsZero() && t.options.IsForeignTuple != nil && t.options.IsForeignTuple(mirror.Site(), record.Key) {
 		record.Key = mesh.ConnectionKey{}
 	}
@@ -259,11 +261,15 @@ func (t *Table) addInboundMember(now mesh.Time, mirror *Group, sequence uint64, 
 	if orphan := t.inboundMembers.byTuple[record.Key]; orphan != nil && orphan.recordSequence == 0 && orphan.group.Site() == mirror.Site() {
 		t.dropMember(now, orphan, CauseExpired)
 	}
+	if state.inboundCount >= siteShareFactor*(t.options.MaxMembers-len(t.inboundMembers.byID)) {
+		refusal := &notice{kind: wire.RecordDeny, memberID: MemberID(record.MemberID), isTableFull: true}
+		t.outbox.enqueueChange(now, mirror.Site(), refusal, mesh.Routine)
+		return
+	}
 	member := newMember(record)
 	member.recordSequence = sequence
 	t.linkMember(member, mirror)
 	t.inboundMembers.addMember(member)
 	state.inboundCount++
 	t.emitEvent(now, Event{Kind: EventJoined, Group: mirror, Member: member})
-	return true
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
@@ -34,18 +35,19 @@ func (s *recordedStream) waitForCommands() {
 	}
 }
 
-// restartOwnerWithoutQuorum empties the sixth gateway and stops three replicas. Until they run, it restores no flow to a service.
-func restartOwnerWithoutQuorum(gateways []*daemontest.Gateway) {
+// restartOwnerWithoutQuorum empties the disk of the sixth gateway and stops three replicas. Until they run, it decides nothing.
+func restartOwnerWithoutQuorum(gateways []*daemontest.Gateway, isReboot bool) {
 	for _, gateway := range gateways[2:] {
 		gateway.Stop()
 	}
 	owner := gateways[5]
-	owner.Settings.DataDirectory += "-empty"
-	owner.Settings.RuntimeDirectory += "-empty"
+	if owner.Settings.DataDirectory += "-empty"; isReboot {
+		owner.Settings.RuntimeDirectory += "-empty"
+	}
 	owner.Start()
 }
 
-func TestCallsWaitForTheRestorationOfTheirFlows(t *testing.T) {
+func TestCallsFindTheirFlowsAfterARestartWithALostDisk(t *testing.T) {
 	t.Parallel()
 	gateways := daemontest.StartMesh(t, 6)
 	owner := gateways[5]
@@ -54,7 +56,7 @@ func TestCallsWaitForTheRestorationOfTheirFlows(t *testing.T) {
 	daemontest.WaitUntil(t, "both flows are bound", func() bool {
 		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 2
 	})
-	restartOwnerWithoutQuorum(gateways)
+	restartOwnerWithoutQuorum(gateways, false)
 	stream := openRecordedStream(t, owner)
 	stream.sendCommands(client.NewSetRateCommand(1, renewed.Id, 5000), client.NewCloseCommand(2, closed.Id))
 	stream.waitForCommands()
@@ -66,7 +68,12 @@ func TestCallsWaitForTheRestorationOfTheirFlows(t *testing.T) {
 			t.Errorf("a later close of flow %d returned %v, expected not_found", id, err)
 		}
 	}
-	if flows := listFlows(t, owner, &pathmeshv1.ListFlowsRequest{}).Flows; len(flows) != 1 || flows[0].Id != renewed.Id || flows[0].RateBps != 5000 {
+	var flows []*pathmeshv1.Flow
+	daemontest.WaitUntil(t, "a flow is restored", func() bool {
+		flows = listFlows(t, owner, &pathmeshv1.ListFlowsRequest{}).Flows
+		return len(flows) > 0
+	})
+	if len(flows) != 1 || flows[0].Id != renewed.Id || flows[0].RateBps != 5000 {
 		t.Errorf("flows %v, expected only flow %d with a rate of 5000", flows, renewed.Id)
 	}
 }
@@ -142,7 +149,7 @@ func TestOpenFollowsTheCloseOfAFlowThatIsNotRestoredYet(t *testing.T) {
 	daemontest.WaitUntil(t, "the flow is bound", func() bool {
 		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 1
 	})
-	restartOwnerWithoutQuorum(gateways)
+	restartOwnerWithoutQuorum(gateways, false)
 	stream := openRecordedStream(t, owner)
 	request := &pathmeshv1.OpenFlowRequest{Tuple: tuple, Site: closed.Decision.Path.Site}
 	stream.sendCommands(client.NewCloseCommand(1, closed.Id), client.NewOpenCommand(2, request))
@@ -160,8 +167,7 @@ func TestOpenFollowsTheCloseOfAFlowThatIsNotRestoredYet(t *testing.T) {
 	}
 }
 
-func TestRateReportIsUnavailableUntilTheFlowsSiteAnswers(t *testing.T) {
-	slowtest.SkipIfShort(t)
+func TestFlowOutlastsARestartOfBothEnds(t *testing.T) {
 	t.Parallel()
 	gateways := daemontest.StartMesh(t, 7)
 	owner, remote := gateways[5], gateways[6]
@@ -170,42 +176,31 @@ func TestRateReportIsUnavailableUntilTheFlowsSiteAnswers(t *testing.T) {
 	remote.Stop()
 	owner.Stop()
 	owner.Start()
-	if _, err := owner.Client.Flows.SetFlowRate(t.Context(), request); connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("error %v while the flow's site is silent, expected unavailable", err)
+	if _, err := owner.Client.Flows.SetFlowRate(t.Context(), request); err != nil {
+		t.Errorf("error %v while the flow's site is silent, expected none", err)
 	}
 	remote.Start()
-	daemontest.WaitUntil(t, "the flow is not found", func() bool {
-		_, err := owner.Client.Flows.SetFlowRate(t.Context(), request)
-		return connect.CodeOf(err) == connect.CodeNotFound
-	})
+	daemontest.WaitUntil(t, "the flow is bound again", func() bool { return remote.GetStatus().InboundFlowCount == 1 })
 }
 
-func TestTupleThatIsOpenedBeforeItsRestorationKeepsItsID(t *testing.T) {
+func TestTupleThatIsOpenedAgainAfterARebootKeepsItsPath(t *testing.T) {
 	t.Parallel()
 	gateways := daemontest.StartMesh(t, 6)
 	owner := gateways[5]
 	request := &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple("10.0.6.5:40000", "10.0.1.9:80"), Service: "service-1"}
-	id := openFlow(t, owner, request).Id
+	opened := openFlow(t, owner, request)
 	daemontest.WaitUntil(t, "the flow is bound", func() bool {
 		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 1
 	})
-	restartOwnerWithoutQuorum(gateways)
+	restartOwnerWithoutQuorum(gateways, true)
 	opener := openRecordedStream(t, owner)
 	opener.sendCommands(client.NewOpenCommand(1, request))
-	opener.waitForCommands()
-	observer := openRecordedStream(t, owner)
-	pendingID := observer.receiveEvent(kindExisting).Flow.Id
-	for _, gateway := range gateways[2:5] {
-		gateway.Start()
+	answer := opener.receiveEvent(kindDecided) // That is no decision, so it needs no replica.
+	if path := answer.Flow.Decision.Path; !proto.Equal(path, opened.Decision.Path) || answer.RequestId != 1 {
+		t.Errorf("answer %v, expected the path %v for request 1", answer, opened.Decision.Path)
 	}
-	if answer := opener.receiveEvent(kindDecided); answer.Flow.Id != id || answer.RequestId != 1 {
-		t.Errorf("answer %v, expected flow %d for request 1", answer, id)
-	}
-	if closed := observer.receiveEvent(kindClosed); closed.Flow.Id != pendingID || closed.SuccessorId != id {
-		t.Errorf("event %v, expected flow %d to continue as %d", closed, pendingID, id)
-	}
-	if restored := observer.receiveEvent(kindRestored); restored.Flow.Id != id {
-		t.Errorf("event %v, expected the restoration of flow %d", restored, id)
+	if _, err := owner.Client.Flows.SetFlowRate(t.Context(), &pathmeshv1.SetFlowRateRequest{Id: opened.Id}); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("error %v of a rate report for the former ID, expected not_found", err)
 	}
 }
 
