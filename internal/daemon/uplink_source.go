@@ -24,6 +24,7 @@ func (m *uplinkManager) searchSources(now mesh.Time, g *gateway.Gateway) {
 		}
 		// An idle metered uplink may have no live path without having a failed one.
 		if m.portSearches[index].Advance(now, m.hasFreePort(m.site.Uplink(index)) && isDown(status) && status.FailedPathCount > 0) {
+			m.closeFormerPort(index)
 			m.Reconcile(now, g)
 		}
 		isWorking := !isDown(status) && status.LivePathCount > 0

@@ -44,6 +44,8 @@ type uplinkManager struct {
 	sourceSearches  [mesh.MaxUplinks]uplink.SourceSearch
 	portSearches    [mesh.MaxUplinks]uplink.PortSearch
 	sourceTrialTime mesh.Time
+	formerPorts     [mesh.MaxUplinks]*formerPort
+	formerPortTime  mesh.Time
 
 	trial uplinkTrial
 
@@ -59,6 +61,7 @@ func (d *daemon) bindUplinks() error {
 	m := &uplinkManager{drainFile: drains, settings: d.settings, logger: d.logger, ports: d.ports, siteID: d.site}
 	d.uplinks = m
 	d.addCleanup(m.closeRevertProbes)
+	d.addCleanup(m.closeFormerPorts)
 
 	m.startWatcher = d.addLinkWatcher(&m.links, m.Reconcile)
 	d.subscribeOnLoop(m.applySettings)
@@ -68,6 +71,9 @@ func (d *daemon) bindUplinks() error {
 		}
 		if now >= m.sourceTrialTime {
 			m.searchSources(now, g)
+		}
+		if now >= m.formerPortTime {
+			m.watchFormerPorts(now, g)
 		}
 		if now >= m.trial.nextTime {
 			m.advanceTrial(now, g)
@@ -88,6 +94,7 @@ func (m *uplinkManager) applySettings(now mesh.Time, g *gateway.Gateway, next *s
 	previous := m.settings
 	m.settings = next
 	m.closeRevertProbes()
+	m.closeFormerPorts()
 	// Two uplinks may have exchanged their interfaces, so each must release its port before any binds.
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		if entry := m.site.Uplink(index); entry != nil && previous.FindUplink(entry.Name) != next.FindUplink(entry.Name) {

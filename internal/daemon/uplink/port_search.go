@@ -21,6 +21,9 @@ const (
 type PortSearch struct {
 	port     uint16    // 0 for the configured port
 	deadline mesh.Time // of the current trial; 0 while the uplink is not down
+	// formerPort is the port at the start of the outage, and hasReturned is true if Return has restored it since.
+	formerPort  uint16
+	hasReturned bool
 }
 
 // Port returns the port to bind, or 0 for the configured one.
@@ -32,7 +35,7 @@ func (s *PortSearch) Advance(now mesh.Time, isDown bool) bool {
 	case !isDown:
 		s.deadline = 0
 	case s.deadline == 0:
-		s.deadline = now.Add(portTrialInterval)
+		s.deadline, s.formerPort, s.hasReturned = now.Add(portTrialInterval), s.port, false
 	case now >= s.deadline:
 		s.deadline = now.Add(portTrialInterval)
 		if s.port == 0 {
@@ -43,4 +46,15 @@ func (s *PortSearch) Advance(now mesh.Time, isDown bool) bool {
 		return true
 	}
 	return false
+}
+
+// FormerPort returns the port that a trial has replaced, or 0 for the configured one. ok is false unless Return may follow.
+func (s *PortSearch) FormerPort() (port uint16, ok bool) {
+	return s.formerPort, s.deadline != 0 && s.port != s.formerPort && !s.hasReturned
+}
+
+// Return ends a trial, because a packet has reached the former port. That happens once in an outage, because the packet may
+// be forged, and a filter may block only the other direction.
+func (s *PortSearch) Return(now mesh.Time) {
+	s.port, s.deadline, s.hasReturned = s.formerPort, now.Add(portTrialInterval), true
 }

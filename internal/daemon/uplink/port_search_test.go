@@ -31,3 +31,26 @@ func TestPortSearchAlternatesWhileDownAndKeepsAWorkingPort(t *testing.T) {
 		}
 	}
 }
+
+func TestPortSearchReturnsToTheFormerPortOnceInAnOutage(t *testing.T) {
+	var search PortSearch
+	now := mesh.Time(time.Second)
+	for outage := range 2 {
+		search.Advance(now, false)
+		expectedPort := search.Port()
+		search.Advance(now, true)
+		now = now.Add(portTrialInterval)
+		search.Advance(now, true)
+		if port, ok := search.FormerPort(); !ok || port != expectedPort {
+			t.Fatalf("outage %d: former port %d, %t, expected %d", outage, port, ok, expectedPort)
+		}
+		if search.Return(now); search.Port() != expectedPort {
+			t.Fatalf("outage %d: port %d after the return, expected %d", outage, search.Port(), expectedPort)
+		}
+		now = now.Add(portTrialInterval)
+		search.Advance(now, true)
+		if _, ok := search.FormerPort(); ok || search.Port() == expectedPort {
+			t.Fatalf("outage %d: port %d, may return: %t, expected another trial without a return", outage, search.Port(), ok)
+		}
+	}
+}
