@@ -37,7 +37,7 @@ func (g *Group) IsHeld(now mesh.Time) bool { return now < g.hold.endTime }
 // HasMoved reports whether this process has changed the primary path of an owned group.
 func (g *Group) HasMoved() bool { return g.hold.moveTime != 0 }
 
-// recordMove takes a change of the primary path, and the rate before it.
+// recordMove takes a change of the primary path, and the rate in the review before it.
 func (h *hold) recordMove(now mesh.Time, decision *Decision, rate units.Rate) {
 	isOrdered := decision.Reason == mesh.ReasonPolicyChange || decision.Reason == mesh.ReasonDrain
 	isUndo := h.wasOptional && !decision.IsOptional && !isOrdered && now.Sub(h.moveTime) < undoWindow
@@ -52,13 +52,13 @@ func (h *hold) recordMove(now mesh.Time, decision *Decision, rate units.Rate) {
 	}
 }
 
-// recordRate takes the rate of each review.
-func (h *hold) recordRate(now mesh.Time, rate units.Rate) {
+// recordRate takes the rate of each review, and Group.PeakRate, which a stall does not lower.
+func (h *hold) recordRate(now mesh.Time, rate, peakRate units.Rate) {
 	switch {
 	case h.formerRate > 0 && now.Sub(h.moveTime) < mesh.MaxMeasurementAge && float64(rate) > minRateGain*float64(h.formerRate):
 		h.formerRate = 0
 		h.start(now, rate)
-	case rate < h.heldRate/releaseRateDivisor:
+	case peakRate < h.heldRate/releaseRateDivisor:
 		h.endTime, h.heldRate = min(h.endTime, now), 0
 	}
 }

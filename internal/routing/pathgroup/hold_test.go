@@ -32,12 +32,12 @@ func TestHoldFollowsOnlyAnUndoneMoveOrAHigherRate(t *testing.T) {
 	}{
 		"failure long after the move": {func(h *hold) { h.recordMove(start.Add(undoWindow), newMove(mesh.ReasonPathFailed), 0) }, false},
 		"drain":                       {func(h *hold) { h.recordMove(start.Add(time.Minute), newMove(mesh.ReasonDrain), 0) }, false},
-		"same rate":                   {func(h *hold) { h.recordRate(start.Add(time.Second), units.Mbit) }, false},
-		"higher rate":                 {func(h *hold) { h.recordRate(start.Add(time.Second), 5*units.Mbit) }, true},
-		"higher rate, much later":     {func(h *hold) { h.recordRate(start.Add(mesh.MaxMeasurementAge), 5*units.Mbit) }, false},
+		"same rate":                   {func(h *hold) { h.recordRate(start.Add(time.Second), units.Mbit, units.Mbit) }, false},
+		"higher rate":                 {func(h *hold) { h.recordRate(start.Add(time.Second), 5*units.Mbit, 5*units.Mbit) }, true},
+		"higher rate, much later":     {func(h *hold) { h.recordRate(start.Add(mesh.MaxMeasurementAge), 5*units.Mbit, 5*units.Mbit) }, false},
 		"higher rate that falls again": {func(h *hold) {
-			h.recordRate(start.Add(time.Second), 5*units.Mbit)
-			h.recordRate(start.Add(time.Minute), units.Mbit)
+			h.recordRate(start.Add(time.Second), 5*units.Mbit, 5*units.Mbit)
+			h.recordRate(start.Add(time.Minute), units.Mbit, units.Mbit)
 		}, false},
 	} {
 		var h hold

@@ -77,7 +77,7 @@ func (t *Table) measureGroup(now mesh.Time, group *Group) {
 	}
 	rate := DuplexRate{Sent: takeRate(&group.usage.sentBytes), Received: takeRate(&group.usage.receivedBytes)}
 	group.readings.addReading(rate)
-	group.hold.recordRate(now, group.PeakRate())
+	group.hold.recordRate(now, rate.Max(), group.PeakRate())
 	group.activeFlowCount = int(math.Round(float64(group.usage.flowCount.Swap(0)) / seconds))
 	if group.isSplit {
 		group.activeFlowCount = min(group.activeFlowCount, 1)
