@@ -14,8 +14,8 @@ import (
 const (
 	// IdleTimeout ends an owned group without members and packets. It exceeds the dwell time, so its connections may take any path afterwards.
 	IdleTimeout = time.Minute
-	// OrphanTimeout is how long an inbound member outlasts a restart of its owner that does not renew it.
-	OrphanTimeout = time.Minute
+	// OrphanTimeout is how long an inbound member outlasts a restart of its owner that does not renew it. It exceeds the dwell time.
+	OrphanTimeout = 35 * time.Second
 
 	reviewInterval = time.Second
 	// maxReviewsPerStep limits one Advance to about a millisecond.
