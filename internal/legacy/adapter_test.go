@@ -86,6 +86,21 @@ func TestDenialAtThePeerEndsTheFlow(t *testing.T) {
 	p.expectMirrored(1, paths[0])
 }
 
+func TestFullTableAtThePeerEndsTheFlow(t *testing.T) {
+	p := newPair(t, 1)
+	configure := p.remote.Configure
+	p.remote.Configure = func(options *pathgroup.Options) {
+		configure(options)
+		options.MaxMembers = 2
+	}
+	p.restart(p.remote, true)
+	p.openGroup(3)
+	p.expectMirrored(2, paths[0])
+	if !slices.ContainsFunc(p.owner.Events, func(event pathgroup.Event) bool { return event.Cause == pathgroup.CausePeerTableFull }) {
+		t.Error("no flow ended with CausePeerTableFull")
+	}
+}
+
 func TestIdleBindingsLastAndReturnAfterALongPartition(t *testing.T) {
 	p := newPair(t, 1)
 	p.openGroup(10)

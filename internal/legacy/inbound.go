@@ -51,7 +51,7 @@ func (p *peer) handleUpdate(now mesh.Time, path mesh.Path, header *wire.FlowUpda
 		case record.Kind == wire.FlowRestore:
 			p.restoreBinding(now, record)
 		case record.Kind == wire.FlowDeny:
-			p.applyDenial(now, record.ID)
+			p.applyDenial(now, record.ID, false)
 		case b != nil && header.Sequence <= b.sequence:
 		case record.Kind == wire.FlowClose:
 			if p.closeSequence = max(p.closeSequence, header.Sequence); b != nil {
@@ -81,7 +81,8 @@ func (p *peer) applyBinding(now mesh.Time, b *binding, record *wire.FlowRecord, 
 	b.dwellEnd = now.Add(min(record.Dwell.RemainingTime, maxDwellTime))
 	member := wire.GroupMember{Rate: units.Rate(min(record.Rate, uint64(units.Tbit)))}
 	if record.ID == 0 || !p.refreshMirror(now, b) ||
-		!p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordJoin, Label: b.label, MemberID: record.ID, Member: member, Key: b.key}) {
+		!p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordJoin, Label: b.label, MemberID: record.ID, Member: member, Key: b.key}) ||
+		p.table.CountMirrorMembers(p.site, b.label) == 0 {
 		p.unbindFlow(now, b)
 		return false
 	}

@@ -30,11 +30,10 @@ type ownedGroup struct {
 }
 
 type outboundState struct {
-	outbound        map[uint64]*binding // by ID
-	connections     map[mesh.ConnectionKey]*binding
-	groups          map[mesh.GroupLabel]*ownedGroup
-	refusedBindings []*binding // by a full table, since the last review
-	repeatNumber    uint64     // the last change before repeatBindings
+	outbound     map[uint64]*binding // by ID
+	connections  map[mesh.ConnectionKey]*binding
+	groups       map[mesh.GroupLabel]*ownedGroup
+	repeatNumber uint64 // the last change before repeatBindings
 
 	// The site returns the bindings of an earlier local process.
 	adoptedLabels     map[wire.GroupState]mesh.GroupLabel
@@ -238,12 +237,12 @@ func (p *peer) resolveOwnership(key mesh.ConnectionKey) {
 	}
 }
 
-// applyDenial ends the owned binding with id, which a policy of the site denies. The site drops the packets of a connection by itself.
-func (p *peer) applyDenial(now mesh.Time, id uint64) {
+// applyDenial ends the owned binding with id, which the site denies or has no room for. The site drops the packets of a connection by itself.
+func (p *peer) applyDenial(now mesh.Time, id uint64, isTableFull bool) {
 	switch b := p.outbound[id]; {
 	case b == nil:
 	case b.isMember:
-		p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordDeny, MemberID: id})
+		p.applyRecord(now, wire.GroupRecord{Kind: wire.RecordDeny, MemberID: id, IsTableFull: isTableFull})
 	default: // The denial may apply only to connections that the local host opens.
 		p.closeBinding(b)
 		p.resolveOwnership(b.key)
@@ -300,11 +299,7 @@ func computeServiceLabel(key mesh.ConnectionKey) mesh.GroupLabel {
 
 // reviewConnections makes the bindings of connections follow their groups and rates, and ends those without packets.
 func (p *peer) reviewConnections(now mesh.Time) {
-	for _, b := range p.refusedBindings {
-		b.hasSentTuple = false
-		p.markChanged(b)
-	}
-	if p.refusedBindings = nil; p.isRestoreComplete {
+	if p.isRestoreComplete {
 		clear(p.adoptedLabels)
 	}
 	for _, b := range p.connections {

@@ -272,8 +272,8 @@ func (p *peer) handleAck(now mesh.Time, ack *wire.FlowAck) {
 			sent.awaitOwner(now)
 		}
 	}
-	p.visitRecords(&update, ack.RefusedRecords, func(b *binding) { p.refusedBindings = append(p.refusedBindings, b) })
-	p.visitRecords(&update, ack.DeniedRecords, func(b *binding) { p.applyDenial(now, b.record.ID) })
+	p.visitRecords(&update, ack.RefusedRecords, func(b *binding) { p.applyDenial(now, b.record.ID, true) })
+	p.visitRecords(&update, ack.DeniedRecords, func(b *binding) { p.applyDenial(now, b.record.ID, false) })
 	if now.Sub(p.ackTime) >= resyncTimeout {
 		p.repeatBindings()
 	}

@@ -26,6 +26,12 @@ func (t *Table) FindMirrorRoute(site mesh.SiteID, label mesh.GroupLabel) *Route 
 	return route
 }
 
+// CountMirrorMembers returns the number of members of that mirror, which must exist.
+func (t *Table) CountMirrorMembers(site mesh.SiteID, label mesh.GroupLabel) int {
+	mirror, _ := t.directory.findMirror(mirrorKey{site, label})
+	return len(mirror.members)
+}
+
 // ListMirrorLabels returns the labels of the mirrors of site.
 func (t *Table) ListMirrorLabels(site mesh.SiteID) (labels []mesh.GroupLabel) {
 	for _, group := range t.getSiteState(site).groups {
