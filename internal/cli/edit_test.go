@@ -155,3 +155,12 @@ func TestFileThatRepeatsAnUnconfirmedDeletionOrRestorationIsRefused(t *testing.T
 		expectOutputWithQuorum(t, branch, commandLine, exitRefused, "pathmesh edit confirm "+version)
 	}
 }
+
+func TestRevertRestoresTheAddressSpace(t *testing.T) {
+	gateway := startEditableMesh(t)[0]
+	expectOutputWithQuorum(t, gateway, "address-space add --unguarded 10.98.0.0/24", 0, "version 2")
+	expectOutputWithQuorum(t, gateway, "edit revert 2", 0, "version 3")
+	if space := exportNewestConfig(t, gateway).AddressSpace(); len(space.UnguardedPrefixes) > 0 {
+		t.Errorf("the address space is %v after the revert, expected no exception", space)
+	}
+}
