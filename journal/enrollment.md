@@ -39,9 +39,28 @@ The clients of that benchmark start no gateway. So 300 `pathmesh enroll` process
 and restarted: half had a confirmed version after 10 s, 90% after 15 s and all after 18 s, in 21 versions (real processes on loopback, four cores, one run).
 With those gateways running, `inventory apply` changed all 3,000 sites in 10 s and three edits. `site token --planned` signs 3,000 tokens in 0.9 s.
 
-The Debian package was installed into an overlay of the root in a namespace, with a stand-in for systemd that ran the service as its user. `enroll` took 0.5 s, and the site carried traffic.
+## In the simulator
 
-**Not measured:** 3,000 first boots, links with delay, and systemd itself. The lab has no planned sites yet.
+The client blocked on a socket and read the clock, so only real processes could run it, and 3,000 of those do not fit on a shared machine. It became a state machine with a small driver.
+`TestRollout` starts all 2,990 branches of `veltora` at once, over the link model's delay, loss and NATs. Each continues as a gateway with an empty disk. The leader is killed after a quarter have enrolled, for 10 s.
+
+```sh
+go test ./internal/lab/simulator -run TestRollout -v -timeout 40m -rollout-scale 1 -rollout-workers 6 -rollout-seed 2
+```
+
+| 3,000 gateways, simulated, one run, a2c69c6c | Half / 90% / last, s |
+|---|---|
+| Enrolled | 5.3 / 14.5 / 26.9 |
+| Routing on a confirmed version | 5.6 / 14.8 / 27.1 |
+
+It took 100 versions, and every gateway had the last after 27.1 s. The run costs 32 core-minutes and 19 GB. The simulator charges no CPU time for verifying or applying a version, and the mesh has no flows, so these are lower bounds for slow hardware.
+
+## The package
+
+`go test ./cmd/pathmesh -run RolloutRunbooks -debian-package FILE` has dpkg install the package on each machine of the runbooks, in an overlay of `/usr`.
+The gateway then runs from there with the unit's command, user and capability. All four runbooks pass.
+
+**Not measured:** 3,000 real first boots, and systemd itself with the unit's sandbox.
 
 ## Review
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"flag"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -8,17 +10,20 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
+var debianPackage = flag.String("debian-package", "", "absolute `path` of the package that the runbooks' machines install (default: a stand-in)")
+
 func TestRolloutRunbooksWorkAsWritten(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	// Each element precedes the runbook's step with its index, and does what the page leaves to a technician.
 	const stepCount = 10
 	preparations := [stepCount + 1]string{
-		0: readTextFile(t, "testdata/machines.sh"),
+		0: fmt.Sprintf("package=%q\n", *debianPackage) + readTextFile(t, "testdata/machines.sh"),
 		1: `pathmesh fleet; cut -c1-15 tokens.csv; pathmesh site token depot-7 --valid-for 1s > expired.token
 			create_machine first 7; sleep 1
 			try_enrollment expired.token; try_enrollment $(cut -c1-900 depot-7.token); try_enrollment tokens.csv
 			set_lines down; try_enrollment depot-7.token --timeout 1s; set_lines up`,
 		2: `ping_dallas installed; stat -c 'key of user %u, mode %a' first/etc/pathmesh/site.key
+			stat -c 'gateway of user %u' /proc/$(cat /run/machines/first/gateway.pid)/net
 			echo -n "repeated: "; try_enrollment $(fold -w 70 depot-7.token)
 			disconnect_machine; create_machine second 7; try_enrollment depot-7.token
 			pathmesh site token seattle || true
@@ -47,6 +52,9 @@ func TestRolloutRunbooksWorkAsWritten(t *testing.T) {
 		steps = append(steps, preparations[index]+"\n", step)
 	}
 	output := runInNamespaces(t, append(steps, preparations[stepCount]))
+	if *debianPackage != "" && !strings.Contains(output, "gateway of user 99") {
+		t.Error("expected that the package's gateway runs as the user that the package has created")
+	}
 	for outcome, pattern := range map[string]string{
 		"planned sites are not down":              `6 of 6 sites answered`,
 		"each planned site has a token":           `site,token\ndepot-7,pmtok1_\ndepot-8,pmtok1_\n`,
@@ -55,7 +63,7 @@ func TestRolloutRunbooksWorkAsWritten(t *testing.T) {
 		"a list of tokens leaves no file":         `found 2 tokens.*\nexit status 1, files:\n`,
 		"an interrupted enrollment keeps the key": `unknown: timeout after 1s.*\nexit status 3, files: site.key\n`,
 		"the installed site carries traffic":      `installed: dallas answers`,
-		"only the service can read its key":       `key of user 990, mode 600`,
+		"only the service can read its key":       `key of user 99\d, mode 600`,
 		"a finished enrollment can be repeated":   `repeated: enrolled as depot-7.*\nexit status 0`,
 		"a token works once":                      `refused: the token was used.*\nexit status 2, files:\n`,
 		"a replica gets no token":                 `site "seattle" is a replica`,

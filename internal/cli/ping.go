@@ -39,7 +39,8 @@ Each gets ten probes a second. The figures are those of 'pathmesh paths'. It fai
 		err = options.printResult(command, response, func(output *textOutput) {
 			writePingResults(output, response.Paths)
 			if answeredCount > 0 {
-				output.writeLinef("\n%s.", summary)
+				output.writeLinef("")
+				output.writeLinef("%s.", summary)
 			}
 		})
 		if err == nil && answeredCount == 0 {

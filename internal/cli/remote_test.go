@@ -58,7 +58,7 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 	daemontest.WaitUntil(t, "site-7 applies version 2", func() bool { return gateways[6].GetStatus().Version == 2 })
 
 	for commandLine, pattern := range map[string]string{
-		"ping site-6 --duration 2s --gateway site-7": `(?s)^PATH +STATE +LATENCY.*> site-6:.*paths to site-6 answered within 2s`,
+		"ping site-6 --duration 2s --gateway site-7": `(?s)^PATH +STATE +LATENCY.*> site-6:.*\n\d+ of \d+ paths to site-6 answered within 2s\.\n`,
 		"status --gateway SITE-7":                    `Site: +site-7 `,
 		"status --gateway site-6":                    `Site: +site-6 `,
 		"peers --gateway site-7":                     `\nsite-1 +region-1 `,

@@ -1,9 +1,14 @@
 # Adds machines to the deployment guide's network. Each has its own /etc, /var/lib and /run, and stand-ins for apt and systemctl.
+# If $package names a Debian package, dpkg installs it into an overlay of /usr, and the gateway runs from there as its unit says.
 export PATHMESH_SOCKET=/run/pathmesh-guide/depot-6/api.sock PATHMESH_OPERATOR_KEY=$PWD/operator.key XDG_STATE_HOME=$PWD/state
 
 mkdir bin
 cat > bin/apt <<'END'
 #!/bin/bash
+if [ "$PACKAGE" ]; then
+  mkdir -p /var/lib/dpkg
+  exec dpkg --log /dev/null --force-depends --install "$PACKAGE" >> $MACHINE/dpkg.log 2>&1
+fi
 mkdir -p /etc/pathmesh
 echo pathmesh:x:990:990::/:/bin/false > /etc/passwd
 END
@@ -14,7 +19,15 @@ if [ "$*" = "stop pathmesh" ]; then
   rm /run/gateway.pid
   flock /var/lib/pathmesh true
 elif [ "$*" = "enable --now pathmesh" ] && [ ! -e /run/gateway.pid ]; then
-  pathmesh run >> $MACHINE/gateway.log 2>&1 &
+  start=(pathmesh run)
+  if [ "$PACKAGE" ]; then
+    read_unit() { sed -n "s/^$1=//p" /usr/lib/systemd/system/pathmesh.service; }
+    (cd /var/lib; install -d -o pathmesh -g pathmesh -m 700 $(read_unit StateDirectory) /run/$(read_unit RuntimeDirectory))
+    capabilities=-all,+$(read_unit AmbientCapabilities | sed 's/CAP_//; s/.*/\L&/')
+    start=(setpriv --reuid $(read_unit User) --regid $(read_unit Group) --clear-groups --no-new-privs
+      --inh-caps $capabilities --ambient-caps $capabilities $(read_unit ExecStart))
+  fi
+  "${start[@]}" >> $MACHINE/gateway.log 2>&1 &
   echo $! > /run/gateway.pid
 fi
 END
@@ -42,7 +55,9 @@ connect_line() {
 create_machine() {
   machine=$1
   local number=$2
-  mkdir -p $machine/{etc,lib} /run/machines/$machine/systemd/system
+  mkdir -p $machine/{etc,lib,usr,work} /run/machines/$machine/systemd/system
+  echo root:x:0:0::/root:/bin/sh > $machine/etc/passwd
+  echo root:x:0: > $machine/etc/group
   ip netns add $machine
   ip -n $machine link set lo up
   connect_line eth1 mpls 172.16.0.$number/24
@@ -57,7 +72,10 @@ create_machine() {
 }
 
 run_on_machine() {
-  ip netns exec $machine env -u PATHMESH_SOCKET -u PATHMESH_OPERATOR_KEY MACHINE=$machine PATH=$PWD/bin:$PATH bash -ec "
+  local path=$PATH
+  if [ "$package" ]; then path=/usr/sbin:/usr/bin; fi
+  ip netns exec $machine env -u PATHMESH_SOCKET -u PATHMESH_OPERATOR_KEY MACHINE=$machine PACKAGE="$package" PATH=$PWD/bin:$path bash -ec "
+    ${package:+mount -t overlay -o lowerdir=/usr,upperdir=$machine/usr,workdir=$machine/work overlay /usr}
     mount --bind $machine/lib /var/lib
     mount --bind /run/machines/$machine /run
     mount --bind $machine/etc /etc
