@@ -136,6 +136,44 @@ func (m *meshBenchmark) measureRate(change func(step int)) float64 {
 	return float64(m.meteredBytes) * 8 / 1000 / (stepCount * gatewaytest.StepDuration).Seconds()
 }
 
+// measureBusyWithdrawals follows every seventh of 100 withdrawals a second, so that they meet all phases of a batch.
+// Each of their prefixes has flows from flowSiteCount other sites, with a packet every 20 ms.
+func (m *meshBenchmark) measureBusyWithdrawals() {
+	type pendingSite struct {
+		site      mesh.SiteID
+		index     int
+		startTime mesh.Time
+		hasFlows  bool
+	}
+	const stepCount, flowSiteCount = 210, 8
+	var pending []pendingSite
+	delays := map[bool][]time.Duration{}
+	flowSites := m.Nodes[len(m.Nodes)-1-flowSiteCount : len(m.Nodes)-1]
+	for _, node := range flowSites {
+		node.Shards().SelectWatchedPath(m.Now, m.Now.Add(5*time.Second), dataCenter)
+	}
+	for step := -100; step < stepCount || len(pending) > 0; step++ {
+		if index := m.withdraw(dataCenter); step >= 0 && step < stepCount && step%7 == 0 {
+			for _, node := range m.listRunningNodes() {
+				pending = append(pending, pendingSite{node.Site.ID, index, m.Now, slices.Contains(flowSites, node)})
+			}
+		}
+		m.RunFor(gatewaytest.StepDuration)
+		pending = slices.DeleteFunc(pending, func(p pendingSite) bool {
+			if listSites(m.getNode(p.site), p.index) == nil {
+				delays[p.hasFlows] = append(delays[p.hasFlows], m.Now.Sub(p.startTime))
+				return true
+			}
+			if p.hasFlows && (step+int(p.site))%2 == 0 {
+				m.sendPacket(p.site, dataCenter, p.index)
+			}
+			return false
+		})
+	}
+	m.reportDelays("busy-with-flows", delays[true])
+	m.reportDelays("busy-elsewhere", delays[false])
+}
+
 // BenchmarkMesh measures whole gateways in virtual time, with all five replicas dead. Run it with -benchtime 1x.
 func BenchmarkMesh(b *testing.B) {
 	m := newMeshBenchmark(b)
@@ -153,13 +191,16 @@ func BenchmarkMesh(b *testing.B) {
 	m.measureWithdrawals("hub-withdrawal", dataCenter)
 	m.measureWithdrawals("branch-withdrawal", firstBusyBranch)
 	b.ReportMetric(m.measureRate(func(int) { m.withdraw(dataCenter) })-idleRate, "one-site-kbit/s")
-	m.reportDelays("busy-withdrawal", m.measureSpread(m.withdraw(dataCenter)))
+	m.measureBusyWithdrawals()
 	b.ReportMetric(m.measureRate(func(step int) { m.withdraw(firstBusyBranch + mesh.SiteID(step%busyBranchCount)) })-idleRate, "100-sites-kbit/s")
 
 	m.split(isOdd)
 	var indexes []int
 	for range 10 {
-		indexes = append(indexes[:0], m.withdraw(dataCenter), m.withdraw(firstBusyBranch), m.withdraw(firstBusyBranch+1))
+		indexes = append(indexes[:0], m.withdraw(dataCenter))
+		for offset := range mesh.SiteID(busyBranchCount) {
+			indexes = append(indexes, m.withdraw(firstBusyBranch+offset))
+		}
 		m.RunFor(2 * time.Second)
 	}
 	m.heal()
