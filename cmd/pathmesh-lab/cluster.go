@@ -35,6 +35,7 @@ func addClusterFlags(command *cobra.Command) *clusterFlags {
 
 // loadScenario expands a scenario at --scale or, without that flag, at a scale that fits this machine.
 func (f *clusterFlags) loadScenario(nameOrPath string) (*scenario.Scenario, error) {
+	f.scenario.omitsRandomRoutes = true
 	s, err := f.scenario.loadScenario(nameOrPath)
 	if err != nil || f.scenario.command.Flags().Changed("scale") {
 		return s, err

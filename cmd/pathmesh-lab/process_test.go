@@ -67,7 +67,7 @@ func waitForText(t *testing.T, expected string, readText func() string) {
 func TestGatewayProcesses(t *testing.T) {
 	runProcessTests(t, map[string]func(*testing.T, string){
 		"run": testRunOnOneHost, "hosts": testRunOnThreeHosts, "lost": testLostHostIsReported, "up": testUpAndFault,
-		"packets": testRunWithPackets,
+		"packets": testRunWithPackets, "routes": testRunWithRoutes,
 	})
 }
 

@@ -74,6 +74,9 @@ func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error 
 }
 
 func (f *runFlags) loadScenario(command *cobra.Command, nameOrPath string) (*scenario.Scenario, error) {
+	flags := command.Flags()
+	f.scenario.omitsRandomRoutes = !f.simulate &&
+		(os.Geteuid() != 0 || flags.Changed("hosts") || flags.Changed("upgrade-from") || f.dataPlane == history.DataPlanePackets)
 	if f.dataPlane == history.DataPlanePackets {
 		return f.loadPacketScenario(command, nameOrPath)
 	}

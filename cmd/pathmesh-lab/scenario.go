@@ -21,6 +21,8 @@ type scenarioFlags struct {
 	warmup    time.Duration
 
 	transactionRate float64
+	// omitsRandomRoutes is set by a command that cannot play announce and withdraw events.
+	omitsRandomRoutes bool
 }
 
 func addScenarioFlags(command *cobra.Command) *scenarioFlags {
@@ -42,7 +44,7 @@ func (f *scenarioFlags) loadScenario(nameOrPath string) (*scenario.Scenario, err
 	if f.scale == 0 {
 		return nil, errors.New("--scale is 0, expected a positive factor")
 	}
-	options := scenario.Options{Scale: f.scale}
+	options := scenario.Options{Scale: f.scale, OmitsRandomRoutes: f.omitsRandomRoutes}
 	if f.command.Flags().Changed("seed") {
 		options.Seed = &f.seed
 	}

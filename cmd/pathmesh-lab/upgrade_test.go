@@ -77,7 +77,7 @@ func checkUpgradeRun(t *testing.T, outputDirectory string, runErr error) {
 	}
 	for _, promise := range result.Promises.List() {
 		t.Logf("%s: %d checks, %d undecided", promise.Name, promise.Checked, promise.Undecided)
-		if promise.Checked == promise.Undecided && promise.Name != "service_affinity" {
+		if promise.Checked == promise.Undecided && promise.Name != "service_affinity" && promise.Name != "routes" {
 			t.Errorf("no check of %s was decided", promise.Name)
 		}
 	}

@@ -17,7 +17,8 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
-// followRouteSettings calls run with the settings in effect, and again whenever their tables or LANs change. run must return when its context is done.
+// followRouteSettings calls run with the settings in effect, and again whenever their tables or LANs change.
+// run must return when its context is done.
 func (d *daemon) followRouteSettings(run func(ctx context.Context, current *settings.Settings)) {
 	changes := make(chan struct{}, 1)
 	d.live.subscribe(func(*settings.Settings) { wakeup.Send(changes) })

@@ -1,5 +1,5 @@
 // Package checker judges a run's history against the six promises, and the rules for failover, service affinity,
-// permitted paths and availability.
+// permitted paths, availability and routes.
 //
 // A decision may take effect at any time between its request and its reply, and an
 // event may be recorded up to the run's observation delay after it happened. A check
@@ -41,6 +41,7 @@ type Promises struct {
 	ServiceAffinity Verdict `json:"service_affinity"`
 	PermittedPath   Verdict `json:"permitted_path"`
 	Availability    Verdict `json:"availability"`
+	Routes          Verdict `json:"routes"`
 }
 
 // Verdict is the result of the checks of one promise.
@@ -76,7 +77,7 @@ func (p *Promises) List() []NamedVerdict {
 		{"P3", "failed_link", &p.FailedLink}, {"P4", "measurement_age", &p.MeasurementAge},
 		{"P5", "dwell", &p.Dwell}, {"P6", "symmetry", &p.Symmetry},
 		{"", "failover", &p.Failover}, {"", "service_affinity", &p.ServiceAffinity}, {"", "permitted_path", &p.PermittedPath},
-		{"", "availability", &p.Availability},
+		{"", "availability", &p.Availability}, {"", "routes", &p.Routes},
 	}
 }
 
@@ -102,6 +103,7 @@ func Check(model *groundtruth.Model) Promises {
 	total := checker{model: model, lateness: newHostLateness(model), acknowledged: listAcknowledgedVersions(model.History)}
 	total.checkEditDurability()
 	total.checkVersionOrder()
+	total.checkRoutes()
 	chunks := parallel.MapChunks(model.Flows, flowsPerChunk, func(flows []history.FlowLog) *checker {
 		chunk := &checker{model: model, lateness: total.lateness}
 		for index := range flows {

@@ -61,6 +61,9 @@ func (h *History) listRecordFiles(run runFile) []recordFile {
 	if run.HasScheduler {
 		files = append(files, newSiteFile(h, "scheduler", func(site *Site) *[]SchedulerSample { return &site.Scheduler }))
 	}
+	if h.Scenario.HasRoutes() {
+		files = append(files, newSiteFile(h, "routes", func(site *Site) *[]RoutePeriod { return &site.Routes }))
+	}
 	if h.Run.DataPlane == DataPlanePackets {
 		files = append(files, newSiteFile(h, "endpoints", func(site *Site) *[]EndpointSample { return &site.Endpoints }))
 	}

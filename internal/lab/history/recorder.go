@@ -1,6 +1,7 @@
 package history
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -14,7 +15,8 @@ type Recorder struct {
 	mutex      sync.Mutex
 	deliveries deliveryLog
 	site       Site
-	flowCount  uint32 // includes discarded flows
+	flowCount  uint32               // includes discarded flows
+	openRoutes map[netip.Prefix]int // the index of each prefix's last period, if that is of the running process
 }
 
 // RecordDelivery records a packet that reached the site. In the steady state it allocates only for a new DeliveryPeriod.
@@ -55,7 +57,11 @@ func (r *Recorder) RecordConfig(sample ConfigSample) { appendRecord(r, &r.site.C
 
 // RecordProcessChange records a new state of the gateway's process.
 func (r *Recorder) RecordProcessChange(change ProcessChange) {
-	appendRecord(r, &r.site.ProcessChanges, change)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.site.ProcessChanges = append(r.site.ProcessChanges, change); change.State == ProcessStopped {
+		r.openRoutes = nil
+	}
 }
 
 // RecordTraffic records the site's byte counters.
@@ -80,7 +86,7 @@ func (r *Recorder) Finish() Site {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	site := r.site
-	site.Deliveries, r.site = r.deliveries.drainPeriods(), Site{}
+	site.Deliveries, r.site, r.openRoutes = r.deliveries.drainPeriods(), Site{}, nil
 	return site
 }
 

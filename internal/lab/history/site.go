@@ -22,6 +22,7 @@ type Site struct {
 	Usage          []UsageSample
 	Scheduler      []SchedulerSample
 	Endpoints      []EndpointSample
+	Routes         []RoutePeriod // in order of Start
 }
 
 // FlowID identifies a flow in a run.

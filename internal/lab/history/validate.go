@@ -112,6 +112,7 @@ func (v validator) validateSite(id mesh.SiteID) error {
 		validateRecords("endpoint sample", site.Endpoints, func(sample *EndpointSample) (time.Duration, error) {
 			return sample.Time, validateIndex("flow", int(sample.Number), len(site.Flows))
 		}),
+		validateRecords("route period", site.Routes, v.validateRoutePeriod),
 		// Package groundtruth sorts the delivery periods, so their order is not checked.
 		validateRecords("delivery period", site.Deliveries, func(period *DeliveryPeriod) (time.Duration, error) {
 			return 0, v.validatePath(id, mesh.Path{Site: period.FromSite, Local: period.ToUplink, Remote: period.FromUplink})

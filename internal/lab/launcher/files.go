@@ -30,21 +30,22 @@ const maxSocketPathLength = 107
 
 // settingsFile is the part of a gateway's settings that the lab sets. It is written as JSON, which is valid YAML.
 type settingsFile struct {
-	KeyFile           string            `json:"key_file"`
-	GenesisFile       string            `json:"genesis_file"`
-	DataDirectory     string            `json:"data_directory"`
-	RuntimeDirectory  string            `json:"runtime_directory"`
-	HTTPListen        string            `json:"http_listen"`
-	Strategy          string            `json:"strategy,omitzero"`
-	TickInterval      units.Duration    `json:"tick_interval,omitzero"`
-	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
-	Redundancy        *bool             `json:"redundancy,omitzero"`
-	Grants            *bool             `json:"grants,omitzero"`
-	RateControl       *bool             `json:"rate_control,omitzero"`
-	LogLevel          string            `json:"log_level,omitzero"`
-	Uplinks           []uplinkSettings  `json:"uplinks"`
-	LANs              []struct{}        `json:"lan,omitzero"`
-	Forwarder         forwarderSettings `json:"forwarder,omitzero"`
+	KeyFile           string               `json:"key_file"`
+	GenesisFile       string               `json:"genesis_file"`
+	DataDirectory     string               `json:"data_directory"`
+	RuntimeDirectory  string               `json:"runtime_directory"`
+	HTTPListen        string               `json:"http_listen"`
+	Strategy          string               `json:"strategy,omitzero"`
+	TickInterval      units.Duration       `json:"tick_interval,omitzero"`
+	IdleProbeInterval units.Duration       `json:"idle_probe_interval,omitzero"`
+	Redundancy        *bool                `json:"redundancy,omitzero"`
+	Grants            *bool                `json:"grants,omitzero"`
+	RateControl       *bool                `json:"rate_control,omitzero"`
+	LogLevel          string               `json:"log_level,omitzero"`
+	Uplinks           []uplinkSettings     `json:"uplinks"`
+	LANs              []struct{}           `json:"lan,omitzero"`
+	Routes            config.RouteSettings `json:"routes,omitzero"`
+	Forwarder         forwarderSettings    `json:"forwarder,omitzero"`
 }
 
 type forwarderSettings struct {
@@ -65,8 +66,8 @@ func (l *Launcher) getSiteDirectory(siteName string) string {
 	return filepath.Join(l.Directory(), sitesDirectoryName, siteName)
 }
 
-// AddGateway writes the files of a gateway whose uplinks bind port. It does not start the process.
-func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uint16) (*Gateway, error) {
+// AddGateway writes the files of a gateway whose uplinks bind port. importTable may be 0. It does not start the process.
+func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uint16, importTable uint32) (*Gateway, error) {
 	if socket := l.GetAPISocket(site.Name); len(socket) > maxSocketPathLength {
 		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d; select a shorter --directory",
 			socket, len(socket), maxSocketPathLength)
@@ -82,6 +83,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 		HTTPListen: cmp.Or(l.options.HTTPAddresses[site.Name], "off"),
 		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel, Forwarder: forwarderSettings{Enabled: l.options.Forwarder},
 		TickInterval: units.Duration(l.options.TickInterval), IdleProbeInterval: units.Duration(l.options.IdleProbeInterval),
+	}
+	if importTable != 0 {
+		file.Routes.ImportTable = &importTable
 	}
 	// The previous release refuses the setting, and an upgrade from it needs none.
 	if l.options.Forwarder && l.options.PreviousBinary == "" {

@@ -60,7 +60,7 @@ func startGatewayWith(t *testing.T, options Options) *Gateway {
 	s := underlaytest.NewScenario(t, 1)
 	genesis, err := s.BuildGenesis(underlay.AddressPlan{Topology: s.Topology, Ports: [2]uint16{1, 2}}.GetInventoryEndpoint)
 	assertNoError(t, err)
-	gateway, err := l.AddGateway(genesis.Site(underlaytest.West), s.SiteKey(underlaytest.West), 9000)
+	gateway, err := l.AddGateway(genesis.Site(underlaytest.West), s.SiteKey(underlaytest.West), 9000, 0)
 	assertNoError(t, err)
 	assertNoError(t, gateway.Start(scenario.DiskIntact, false))
 	return gateway

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // Cluster applies faults to the gateways and the underlay. Timeline calls a
@@ -28,6 +29,8 @@ type Cluster interface {
 	StartGateway(site mesh.SiteID, disk scenario.Disk, reboot bool) error
 	PauseGateway(site mesh.SiteID) error
 	ResumeGateway(site mesh.SiteID) error
+	// SetRoutes replaces the routes that a site's gateway imports, whatever its state.
+	SetRoutes(site mesh.SiteID, routes rib.Set) error
 }
 
 // Timeline plays a scenario's faults on a Cluster. Edits are played by Site.
@@ -36,6 +39,7 @@ type Timeline struct {
 	cluster   Cluster
 	steps     []step // sorted by time, then by insertion order
 	processes map[mesh.SiteID]*processFaults
+	routes    map[mesh.SiteID]rib.Set
 	faults    []history.Fault
 	now       time.Duration // of the running Advance
 }
@@ -49,7 +53,7 @@ type step struct {
 
 // NewTimeline returns a timeline with all events of s scheduled.
 func NewTimeline(s *scenario.Scenario, cluster Cluster) *Timeline {
-	timeline := &Timeline{cluster: cluster, processes: map[mesh.SiteID]*processFaults{}}
+	timeline := &Timeline{cluster: cluster, processes: map[mesh.SiteID]*processFaults{}, routes: map[mesh.SiteID]rib.Set{}}
 	var rollbackSites []mesh.SiteID
 	for _, event := range s.Events {
 		if event.Disk == scenario.DiskOld {
@@ -157,6 +161,15 @@ func (t *Timeline) setFault(event *scenario.Event, leader mesh.SiteID, active bo
 		return applyToEach(event.Sites, func(site mesh.SiteID) error { return t.setKill(event, site, active) })
 	case scenario.ActionPause:
 		return applyToEach(event.Sites, func(site mesh.SiteID) error { return t.setPause(event, site, active) })
+	case scenario.ActionAnnounce, scenario.ActionWithdraw:
+		return applyToEach(event.Sites, func(site mesh.SiteID) error {
+			if active == (event.Action == scenario.ActionAnnounce) {
+				t.routes[site] = t.routes[site].Union(event.Routes)
+			} else {
+				t.routes[site] = t.routes[site].Subtract(event.Routes)
+			}
+			return t.cluster.SetRoutes(site, t.routes[site])
+		})
 	default:
 		return t.cluster.SetLinkFault(event, active)
 	}

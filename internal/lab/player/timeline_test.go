@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 const testLeader mesh.SiteID = 3
@@ -35,6 +36,10 @@ func (c *recordingCluster) PauseGateway(site mesh.SiteID) error {
 
 func (c *recordingCluster) ResumeGateway(site mesh.SiteID) error {
 	return c.recordCall("resume %d", site)
+}
+
+func (c *recordingCluster) SetRoutes(site mesh.SiteID, routes rib.Set) error {
+	return c.recordCall("%d routes at %d", routes.Len(), site)
 }
 
 func (c *recordingCluster) RebindUplink(uplink scenario.UplinkID) error {
@@ -81,6 +86,11 @@ func TestTimelineAppliesEvents(t *testing.T) {
 		"the event's end truncates a flap": {
 			"{at: 1s, for: 6s, action: fail, uplinks: {}, flap: {down: 2s, up: 3s}}",
 			[]string{"1s fail true", "3s fail false", "6s fail true", "7s fail false"},
+		},
+		"the end of a route event does the opposite": {
+			"{at: 1s, for: 5s, action: announce, prefixes: [100.64.0.0/24], prefix_count: 3, " + site + "}," +
+				"{at: 2s, for: 1s, action: withdraw, prefixes: [100.64.2.0/24], " + site + "}",
+			[]string{"1s 3 routes at 1", "2s 2 routes at 1", "3s 3 routes at 1", "6s 0 routes at 1"},
 		},
 		"an event without a duration never ends": {
 			"{at: 1s, action: partition, side: {region: south}}", []string{"1s partition true"},

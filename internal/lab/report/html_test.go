@@ -25,7 +25,7 @@ func TestPageInBrowser(t *testing.T) {
 		"#injected, script, [src], [href^=http]": {},
 		"#outcome.failed":                        {"FAILED: a promise was violated, so the figures do not count"},
 		"#verdicts > :nth-child(2) td:nth-child(2)": {
-			"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held", "held",
+			"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held", "held", "not exercised",
 		},
 		"#flows figcaption b":                         {"Critical flows", "Interactive flows", "All flows"},
 		"#recovery figcaption b":                      {"2. fail trunk east/mpls"},

@@ -70,6 +70,7 @@ type Cluster struct {
 	packets      *packetNetwork
 	dataModel    *modelledDataPlane // nil unless options.DataPlane is history.DataPlaneModel
 	faults       *faultDriver
+	routes       routeTables           // zero unless the scenario has routes
 	sites        map[mesh.SiteID]*site // the sites of this host
 	monitor      monitor
 	disturbances disturbanceRecorder
@@ -104,7 +105,7 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster
 	c.ctx, c.cancel = context.WithCancelCause(c.group.Context())
 	c.hostIndexes = hosts.AssignSites(s.Topology, options.Hosts)
 	for _, step := range []func() error{
-		c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback,
+		c.createRouteTables, c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback,
 	} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -120,6 +121,7 @@ func (c *Cluster) Close() (err error) {
 		err = c.launcher.Close()
 	}
 	c.group.Close()
+	c.routes.close()
 	if c.network != nil {
 		err = errors.Join(err, c.network.Close())
 	}

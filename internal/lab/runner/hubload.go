@@ -18,7 +18,7 @@ import (
 
 // enableHubMetrics makes each named site serve its metrics on its own loopback address, unless it has a network namespace.
 func (c *Cluster) enableHubMetrics() {
-	if c.options.Interactive || c.packets != nil {
+	if c.options.Interactive || c.packets != nil || c.routes.namespace != nil {
 		return
 	}
 	c.options.Gateways.HTTPAddresses = map[string]string{}

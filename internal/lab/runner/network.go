@@ -83,8 +83,11 @@ func (c *Cluster) createEmulatedNetwork(recordDelivery func(mesh.SiteID, history
 	if err != nil {
 		return err
 	}
-	sockets, err := emulator.Listen(ports, sharding)
-	if err != nil {
+	var sockets *emulator.Sockets
+	if err := c.routes.namespace.Run(func() (err error) {
+		sockets, err = emulator.Listen(ports, sharding)
+		return err
+	}); err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
 	options := emulator.Options{

@@ -44,9 +44,10 @@ type siteStatus struct {
 func (s *site) createGateway() (err error) {
 	c, id := s.cluster, s.spec.ID
 	s.state, s.deadlineChanged = history.ProcessRunning, make(chan struct{}, 1)
-	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.gatewayPort); err != nil {
+	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.gatewayPort, c.getImportTable(id)); err != nil {
 		return err
 	}
+	s.gateway.Namespace = c.routes.namespace
 	s.scheduleGateway()
 	options := player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,

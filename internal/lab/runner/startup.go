@@ -208,6 +208,9 @@ func (c *Cluster) startPlayback() error {
 	}
 	for _, site := range c.sites {
 		c.startWorker(site.runPlayer)
+		if c.scenario.HasRoutes() {
+			c.startWorker(site.runRouteSampler)
+		}
 		if site.metricsURL != "" {
 			c.startWorker(site.runLoadSampler)
 		}

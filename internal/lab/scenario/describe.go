@@ -24,6 +24,7 @@ func (s *Scenario) DescribeEvent(event Event) string {
 	addDetail(added.Reorder != 0, fmt.Sprintf("hold %.4g%% for %v", 100*added.Reorder, added.ReorderDelay))
 	addDetail(added.ForeignLoad != 0, fmt.Sprintf("foreign load %.4g%%", 100*added.ForeignLoad))
 	addDetail(event.Ramp != 0, "ramp of "+event.Ramp.String())
+	addDetail(event.Routes != "", fmt.Sprintf("%d routes", event.Routes.Len()))
 	addDetail(event.Flap != Flap{}, "flapping")
 	addDetail(event.Disk == DiskOld || event.Disk == DiskEmpty, string(event.Disk)+" disk")
 	return strings.Join(parts, ", ")

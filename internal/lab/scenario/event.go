@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -22,11 +24,14 @@ const (
 	ActionPause     Action = "pause"
 	ActionRebind    Action = "rebind"
 	ActionEdit      Action = "edit"
+	ActionAnnounce  Action = "announce"
+	ActionWithdraw  Action = "withdraw"
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *Action) UnmarshalText(text []byte) error {
-	return parseEnum(a, "action", text, ActionFail, ActionDegrade, ActionPartition, ActionKill, ActionPause, ActionRebind, ActionEdit)
+	return parseEnum(a, "action", text,
+		ActionFail, ActionDegrade, ActionPartition, ActionKill, ActionPause, ActionRebind, ActionEdit, ActionAnnounce, ActionWithdraw)
 }
 
 // IsLinkFault reports whether the action changes the delivery of links for a period.
@@ -74,7 +79,7 @@ type Event struct {
 	// "for" has an End of Forever; rebind and edit have End equal to Start.
 	Start, End time.Duration
 
-	// Sites are the gateways of kill and pause, the side of partition, or the one gateway that takes an edit.
+	// Sites are the gateways of kill, pause, announce and withdraw, the side of partition, or the one gateway that takes an edit.
 	Sites []mesh.SiteID
 	// Uplinks, Trunk, Core and Peering are the alternative targets of fail and degrade.
 	// Rebind uses Uplinks. A selector that matches nothing leaves all of them empty.
@@ -86,12 +91,16 @@ type Event struct {
 	TargetsLeader bool
 
 	Direction   Direction     // of a link fault
-	Flap        Flap          // of a link fault; zero for a steady fault
+	Flap        Flap          // of a link fault, announce and withdraw; zero for a steady fault
 	Degradation Degradation   // of degrade
 	Ramp        time.Duration // of degrade: the time in which it reaches its full effect; see AtRampStep
 	Disk        Disk          // of kill
 	Reboot      bool          // of kill: the runtime directory is cleared; always true unless Disk is DiskIntact
 	Edit        *Edit         // of edit
+
+	// Routes are those that announce adds to each site, and withdraw removes. The event's end does the opposite.
+	Routes          rib.Set
+	WatchedPrefixes []netip.Prefix // the first and the last of Routes
 }
 
 // Forever is the End of an event that is never undone. Adding a run time to it does not overflow.

@@ -53,6 +53,8 @@ func (s *Scenario) resolveEvent(spec *eventSpec, index int) (Event, error) {
 	case ActionEdit:
 		event.End = event.Start
 		err = s.resolveEdit(&event, spec)
+	case ActionAnnounce, ActionWithdraw:
+		err = resolveRoutes(&event, spec)
 	case ActionPause:
 	}
 	return event, err
@@ -75,11 +77,11 @@ func checkEventFields(spec *eventSpec) error {
 		{"core", true, spec.Core != nil, is(ActionFail, ActionDegrade)},
 		{"peering", true, spec.Peering != nil, is(ActionFail, ActionDegrade)},
 		{"side", true, spec.Side != nil, is(ActionPartition)},
-		{"sites", true, spec.Sites != nil, is(ActionKill, ActionPause)},
+		{"sites", true, spec.Sites != nil, is(ActionKill, ActionPause, ActionAnnounce, ActionWithdraw)},
 		{"via", true, spec.Via != "", is(ActionEdit)},
 		{"for", false, spec.For != nil, !is(ActionRebind, ActionEdit)},
 		{"direction", false, spec.Direction != "", spec.Action.IsLinkFault()},
-		{"flap", false, spec.Flap != nil, spec.Action.IsLinkFault()},
+		{"flap", false, spec.Flap != nil, spec.Action.IsLinkFault() || spec.Action.ChangesRoutes()},
 		{"delay", false, spec.Delay != 0, is(ActionDegrade)},
 		{"jitter", false, spec.Jitter != 0, is(ActionDegrade)},
 		{"loss", false, spec.Loss != 0, is(ActionDegrade)},
@@ -92,6 +94,8 @@ func checkEventFields(spec *eventSpec) error {
 		{"ramp", false, spec.Ramp != 0, is(ActionDegrade)},
 		{"disk", false, spec.Disk != "", is(ActionKill)},
 		{"reboot", false, spec.Reboot, is(ActionKill)},
+		{"prefixes", false, spec.Prefixes != nil, spec.Action.ChangesRoutes()},
+		{"prefix_count", false, spec.PrefixCount != nil, spec.Action.ChangesRoutes()},
 		{"policy", false, spec.Policy != nil, is(ActionEdit)},
 		{"inventory", false, spec.Inventory != nil, is(ActionEdit)},
 		{"repeat", false, spec.Repeat != nil, is(ActionEdit)},
@@ -146,6 +150,10 @@ func (s *Scenario) resolveTargets(event *Event, spec *eventSpec, random *rand.Ra
 
 func resolveLinkFault(event *Event, spec *eventSpec) error {
 	event.Direction = cmp.Or(spec.Direction, DirectionBoth)
+	return resolveFlap(event, spec)
+}
+
+func resolveFlap(event *Event, spec *eventSpec) error {
 	if spec.Flap == nil {
 		return nil
 	}

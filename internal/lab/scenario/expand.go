@@ -48,6 +48,7 @@ func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 		func() error { return addEach("traffic", file.Traffic, s.addTrafficClass) },
 		s.checkFlowCount,
 		func() error { return addEach("events", file.Events, s.addEvent) },
+		s.indexRouteEvents,
 	} {
 		if err := step(); err != nil {
 			return nil, err

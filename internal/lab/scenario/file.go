@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"net/netip"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -185,6 +187,9 @@ type eventSpec struct {
 
 	Disk   Disk `json:"disk,omitzero"`
 	Reboot bool `json:"reboot,omitzero"`
+
+	Prefixes    []netip.Prefix `json:"prefixes,omitzero"`
+	PrefixCount *int           `json:"prefix_count,omitzero"`
 
 	Via       string             `json:"via,omitzero"`
 	Policy    *policy.Spec       `json:"policy,omitzero"`

@@ -32,6 +32,9 @@ func (s *Scenario) BuildInventory(getEndpoint func(UplinkID) netip.AddrPort) con
 		Replicas:  s.file.Replicas,
 		Operators: []config.OperatorSpec{{Name: operatorName, PublicKey: s.OperatorKey().Public()}},
 	}
+	if s.HasRoutes() {
+		inventory.AddressSpace = routeAddressSpace
+	}
 	for _, carrier := range s.file.Carriers {
 		inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{
 			Name: carrier.Name, Network: carrier.Network, Transport: carrier.Transport,
@@ -61,6 +64,9 @@ func (s *Scenario) buildSiteSpec(site *Site, getEndpoint func(UplinkID) netip.Ad
 		Region:    s.Topology.Regions[site.Region].Name,
 		Relay:     site.Relay,
 		PublicKey: s.SiteKey(site.ID).Public(),
+	}
+	if s.MayAnnounce(site.ID) {
+		spec.PermittedPrefixes = PermittedRanges
 	}
 	for index, uplink := range site.Uplinks {
 		spec.Uplinks = append(spec.Uplinks, config.UplinkSpec{

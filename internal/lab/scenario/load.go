@@ -30,12 +30,14 @@ type Options struct {
 	Seed *uint64
 	// Warmup, if not nil, replaces the file's warmup.
 	Warmup *units.Duration
+	// OmitsRandomRoutes leaves the announce and withdraw events out of the scenario RandomName.
+	OmitsRandomRoutes bool
 }
 
 // Load expands the scenario file at nameOrPath or, if there is no such file, the built-in scenario of that name.
 func Load(nameOrPath string, options Options) (*Scenario, error) {
 	if nameOrPath == RandomName {
-		data, err := encodeFile(generateFile(yamlfile.GetOrDefault(options.Seed, defaultSeed)))
+		data, err := encodeFile(generateFile(yamlfile.GetOrDefault(options.Seed, defaultSeed), !options.OmitsRandomRoutes))
 		if err != nil {
 			return nil, err
 		}

@@ -63,8 +63,8 @@ func TestRandomScenariosAreValidAndUseEveryAction(t *testing.T) {
 		for _, event := range s.Events {
 			actions[event.Action] = true
 		}
-		if len(actions) != 7 {
-			t.Errorf("seed %d: actions %v, expected all 7", seed, actions)
+		if len(actions) != 9 {
+			t.Errorf("seed %d: actions %v, expected all 9", seed, actions)
 		}
 	}
 }

@@ -29,7 +29,7 @@ type fileGenerator struct {
 }
 
 // generateFile returns a scenario of 12 to 47 sites with overlapping faults of every kind.
-func generateFile(seed uint64) *fileSpec {
+func generateFile(seed uint64, hasRoutes bool) *fileSpec {
 	g := &fileGenerator{
 		random: (&Scenario{Seed: seed}).NewRandom("random scenario", 0),
 		file:   fileSpec{Name: RandomName, Seed: seed, Warmup: randomWarmup, Duration: randomDuration},
@@ -43,6 +43,9 @@ func generateFile(seed uint64) *fileSpec {
 	g.addTraffic()
 	g.addEvents()
 	g.addHealedPeriod()
+	if hasRoutes {
+		g.addRouteEvents()
+	}
 	return &g.file
 }
 

@@ -7,6 +7,7 @@
 package scenario
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type Scenario struct {
 	PolicySet  *policy.Set   // Policies compiled, with the built-in default policy
 	Traffic    []TrafficClass
 	Events     []Event // in file order
+	// AnnouncingSites and WatchedPrefixes join those of all announce and withdraw events, in ascending order.
+	AnnouncingSites []mesh.SiteID
+	WatchedPrefixes []netip.Prefix
 
 	file     *fileSpec
 	names    nameIndexes

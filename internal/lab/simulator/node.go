@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 const (
@@ -42,6 +43,8 @@ type node struct {
 	disk        *store.Memory
 	savedDisk   *store.Memory // for scenario.DiskOld
 	process     *process      // nil while the gateway is stopped
+
+	localRoutes rib.Set
 
 	interfaces      []underlay.Interface
 	inbox           inbox

@@ -109,10 +109,11 @@ func TestRandomScenariosKeepThePromises(t *testing.T) {
 	for offset := range *seedCount {
 		seeds = append(seeds, *firstSeed+offset)
 	}
-	for _, seed := range seeds {
+	for index, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
+			// The packets of routes would change the timing with which a regression seed reached its bug.
+			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed, OmitsRandomRoutes: index < len(regressionSeeds)})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -147,7 +148,7 @@ func TestUntracedSeedsAreExpectedToViolateAPromise(t *testing.T) {
 	for _, seed := range []uint64{930090, 930104, 930132, 930159, 930369, 930393} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
+			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed, OmitsRandomRoutes: true})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -160,13 +160,14 @@ func (s *Speaker) handleHello(now mesh.Time, l *link, hello *message) {
 	if l.bulk == nil {
 		l.update = retryTimer{} // The neighbor is reachable, so a backoff ends.
 	}
-	if !hello.isReply {
+	switch {
+	case !hello.isReply:
 		s.sendAnswer(now, l.site, s.newHello(l, true))
-	} else if hello.echoedEpoch == l.localEpoch {
+	case hello.echoedEpoch == l.localEpoch:
 		if l.hello = (retryTimer{}); l.localHold == holdTemporary {
 			l.hello.sendTime = now.Add(holdRenewalInterval)
 		}
-	} else if l.hello.sendTime == 0 {
+	case l.hello.sendTime == 0:
 		s.scheduleHello(now, l) // A delayed hello has given the neighbor an earlier epoch, with its segments.
 	}
 }

@@ -154,11 +154,14 @@ func TestOneUpdateCostsABoundedNumberOfSignatures(t *testing.T) {
 		update.records = append(update.records, signed)
 	}
 	network := new(answerNetwork)
-	s := New(1, Options{Site: 7, Config: active, RIB: rib.New(active), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
+	s := New(1, Options{
+		Site: 7, Config: active, RIB: rib.New(active), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
+	})
 	s.HandleMessage(1, 1, (&message{messageType: messageHello, serial: 1, epoch: 1, hold: holdPermanent}).encode())
 	s.HandleMessage(1, 1, update.encode())
 	if ack, err := parseMessage(network.answer); err != nil || len(s.database.entries) != maxSignedRecordCount || len(ack.requests) != 50 {
-		t.Errorf("%d announcements and %d requests with error %v, expected %d and 50", len(s.database.entries), len(ack.requests), err, maxSignedRecordCount)
+		t.Errorf("%d announcements and %d requests with error %v, expected %d and 50",
+			len(s.database.entries), len(ack.requests), err, maxSignedRecordCount)
 	}
 
 	// A sender stays within the limit, and its summaries make the neighbor request the rest.
@@ -168,7 +171,8 @@ func TestOneUpdateCostsABoundedNumberOfSignatures(t *testing.T) {
 		neighbor.requests = append(neighbor.requests, request{origin: entry.origin})
 	}
 	records := s.listRecords(neighbor)
-	if index := slices.IndexFunc(records, func(r record) bool { return r.form == formSummary }); index != maxSignedRecordCount || len(records) != siteCount {
+	index := slices.IndexFunc(records, func(r record) bool { return r.form == formSummary })
+	if index != maxSignedRecordCount || len(records) != siteCount {
 		t.Errorf("%d records with the first summary at index %d, expected %d and %d", len(records), index, siteCount, maxSignedRecordCount)
 	}
 }

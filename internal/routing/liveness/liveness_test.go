@@ -51,7 +51,10 @@ func (m *trackedMesh) listUnreachable() (sites string) {
 // expectUnreachable requires that the unreachable sites, as digits, become expected within timeout, and stay so for 20 s.
 func (m *trackedMesh) expectUnreachable(expected string, timeout time.Duration) {
 	m.t.Helper()
-	for deadline := m.Now.Add(timeout); m.listUnreachable() != expected && m.Now < deadline; {
+	for deadline := m.Now.Add(timeout); m.Now < deadline; {
+		if m.listUnreachable() == expected {
+			break
+		}
 	}
 	for deadline := m.Now.Add(20 * time.Second); m.Now < deadline; {
 		if actual := m.listUnreachable(); actual != expected {

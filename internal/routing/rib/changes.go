@@ -59,7 +59,8 @@ func (t *Table) IterateChanges(previous *Table) iter.Seq[netip.Prefix] {
 func (t *Table) compareRoutes(previous *Table, yield func(netip.Prefix) bool) {
 	for prefix, destination := range t.routes.AllSorted() {
 		before, _ := previous.routes.Get(prefix)
-		isChanged := before != destination || destination.Service != 0 && !slices.Equal(previous.ListDestinationSites(before), t.ListDestinationSites(destination))
+		isChanged := before != destination ||
+			destination.Service != 0 && !slices.Equal(previous.ListDestinationSites(before), t.ListDestinationSites(destination))
 		if isChanged && !yield(prefix) {
 			return
 		}

@@ -98,7 +98,7 @@ func (b *Builder) addActivation(event scenario.Event, start, end time.Duration) 
 	addFault := func(instant time.Duration, active bool, state history.ProcessState) {
 		b.Faults = append(b.Faults, history.Fault{Time: instant, Event: event.Index, Active: active})
 		for _, site := range event.Sites {
-			if event.Action != scenario.ActionPartition {
+			if event.Action == scenario.ActionKill || event.Action == scenario.ActionPause {
 				b.Site(site).ProcessChanges = append(b.Site(site).ProcessChanges, history.ProcessChange{Time: instant, State: state})
 			}
 		}
