@@ -162,6 +162,7 @@ func TestSettingsChangeWithoutARestart(t *testing.T) {
 	listen := netip.AddrPortFrom(uplink.Endpoint.Addr(), uplink.Endpoint.Port()+1)
 	branch.reloadSettings(fmt.Sprintf(`uplinks: [{name: %s, listen: "%v"}], redundancy: maybe`, uplink.Name, listen))
 	branch.waitForLog(`"settings not reloaded".*gateway.yaml:1: redundancy`)
+	branch.runCommand("settings check -c "+branch.getPath("gateway.yaml"), 1, "gateway.yaml:1: redundancy")
 	if status := branch.GetStatus(); status.Uplinks[0].Listen != uplink.Endpoint.String() {
 		t.Errorf("after an invalid file the uplink listens at %s, expected %v", status.Uplinks[0].Listen, uplink.Endpoint)
 	}

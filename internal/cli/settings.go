@@ -9,6 +9,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 func newSettingsCommand(options *globalOptions) *cobra.Command {
@@ -36,7 +37,18 @@ func newSettingsCommand(options *globalOptions) *cobra.Command {
   pathmesh settings set --site depot-7 log_level=debug --confirm-within 30m`
 	unset := newSettingsEditCommand(options, "unset SETTING...", "Remove settings from the mesh, or from regions or sites",
 		func(arguments []string) ([]fields.Field, error) { return parseChanges(arguments, nil) })
-	return newParentCommand("settings", "Change gateways' settings while they run", groupConfigure, list, set, unset)
+	return newParentCommand("settings", "Change gateways' settings while they run", groupConfigure, list, set, unset,
+		markLocalOnly(newSettingsCheckCommand()))
+}
+
+func newSettingsCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check", Short: "Validate a gateway's settings file", Args: requireArguments(0, 0)}
+	path := command.Flags().StringP("config", "c", settings.DefaultFile, "`path` of the settings file")
+	command.RunE = func(*cobra.Command, []string) error {
+		_, err := settings.Load(*path)
+		return err
+	}
+	return command
 }
 
 func newSettingsEditCommand(options *globalOptions, usage, summary string, parse func(arguments []string) ([]fields.Field, error)) *cobra.Command {
@@ -70,12 +82,12 @@ func newSettingsEditCommand(options *globalOptions, usage, summary string, parse
 	})
 }
 
-func writeEffectiveSettings(output *textOutput, settings []*pathmeshv1.Setting) {
-	if len(settings) > 0 { // A gateway of the previous release sends none.
+func writeEffectiveSettings(output *textOutput, values []*pathmeshv1.Setting) {
+	if len(values) > 0 { // A gateway of the previous release sends none.
 		output.writeLinef("")
 		output.writeRow("SETTING", "VALUE", "SOURCE")
 	}
-	for _, setting := range settings {
+	for _, setting := range values {
 		source := setting.Source
 		if setting.MaskedSource != "" {
 			source += ", which overrides " + setting.MaskedSource

@@ -149,3 +149,15 @@ func TestMetricsCountFlowsAndCoverAlertRules(t *testing.T) {
 		t.Error("a metric has a peer's name as a label, so its cardinality is unbounded")
 	}
 }
+
+func TestAnySiteReadsTheUplinkHistoryOfAnother(t *testing.T) {
+	gateways := daemontest.StartMesh(t, 6)
+	asker, target := gateways[5], gateways[0]
+	daemontest.WaitUntil(t, "the history has each uplink", func() bool {
+		history, err := asker.Client.Fleet.GetSiteHistory(t.Context(), &pathmeshv1.GetSiteHistoryRequest{Site: target.Site.Name})
+		if err == nil && (history.Site != target.Site.Name || len(history.Events)+len(history.Flows)+len(history.Moves) > 0) {
+			t.Fatalf("history %v, expected that of %s without events and flows, which may name addresses", history, target.Site.Name)
+		}
+		return len(history.GetUplinks()) >= len(target.Site.Uplinks)
+	})
+}

@@ -45,6 +45,7 @@ func (d *daemon) startServers() error {
 		return apiserver.ServeRemoteCalls(ctx, d.loop, apiServer.Handler, d.logger)
 	})
 	d.addTask(func(ctx context.Context) error { return apiserver.ServePreviews(ctx, d.loop, d.site) })
+	d.addTask(statusService.ServeSiteHistory)
 	d.collectors = append(d.collectors, exporter.NewQueueCollector(d.readQueueDrops))
 	newMetrics := sync.OnceValue(func() http.Handler { return exporter.NewHandler(statusService.GetStatus, d.collectors...) })
 	return d.startWebListener(func(listenAddress netip.Addr) *http.Server {

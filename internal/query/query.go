@@ -41,6 +41,7 @@ type Service struct {
 	calls callState
 
 	previewHandler PreviewHandler
+	historyHandler HistoryHandler
 }
 
 // New returns the Service of site. seed must be secret, and must differ at every start.
@@ -59,6 +60,8 @@ func New(site mesh.SiteID, gateway Gateway, seed [32]byte) *Service {
 
 		kindCollectPreview: newResponder(s.answerCollectPreview, rateLimits{perSender: 2, total: 4}),
 		kindPreview:        newResponder(s.answerPreview, rateLimits{perSender: 4, total: 16}),
+
+		kindHistory: newResponder(s.answerHistory, rateLimits{perSender: 5, total: 5}), // A week takes seven requests.
 	}
 	return s
 }

@@ -20,6 +20,7 @@ const (
 	kindCall
 	kindCollectPreview
 	kindPreview
+	kindHistory
 )
 
 // burstSeconds is the time for which a rate limit saves up unused requests.

@@ -9,6 +9,7 @@ package pathmeshv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -101,6 +102,67 @@ func (x *GetSiteHealthRequest) GetSite() string {
 	return ""
 }
 
+type GetSiteHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// As in GetHistoryRequest.
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSiteHistoryRequest) Reset() {
+	*x = GetSiteHistoryRequest{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSiteHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSiteHistoryRequest) ProtoMessage() {}
+
+func (x *GetSiteHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSiteHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetSiteHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetSiteHistoryRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *GetSiteHistoryRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *GetSiteHistoryRequest) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
 // The one verdict on a site, which its own status and every other site's fleet query show.
 type SiteHealth struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -117,7 +179,7 @@ type SiteHealth struct {
 
 func (x *SiteHealth) Reset() {
 	*x = SiteHealth{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +191,7 @@ func (x *SiteHealth) String() string {
 func (*SiteHealth) ProtoMessage() {}
 
 func (x *SiteHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +204,7 @@ func (x *SiteHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHealth.ProtoReflect.Descriptor instead.
 func (*SiteHealth) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SiteHealth) GetSite() string {
@@ -198,7 +260,7 @@ type UplinkHealth struct {
 
 func (x *UplinkHealth) Reset() {
 	*x = UplinkHealth{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +272,7 @@ func (x *UplinkHealth) String() string {
 func (*UplinkHealth) ProtoMessage() {}
 
 func (x *UplinkHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +285,7 @@ func (x *UplinkHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkHealth.ProtoReflect.Descriptor instead.
 func (*UplinkHealth) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UplinkHealth) GetName() string {
@@ -309,7 +371,7 @@ type GetFleetResponse struct {
 
 func (x *GetFleetResponse) Reset() {
 	*x = GetFleetResponse{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +383,7 @@ func (x *GetFleetResponse) String() string {
 func (*GetFleetResponse) ProtoMessage() {}
 
 func (x *GetFleetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +396,7 @@ func (x *GetFleetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetResponse.ProtoReflect.Descriptor instead.
 func (*GetFleetResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetFleetResponse) GetSite() string {
@@ -453,7 +515,7 @@ type UnappliedSetting struct {
 
 func (x *UnappliedSetting) Reset() {
 	*x = UnappliedSetting{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +527,7 @@ func (x *UnappliedSetting) String() string {
 func (*UnappliedSetting) ProtoMessage() {}
 
 func (x *UnappliedSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +540,7 @@ func (x *UnappliedSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnappliedSetting.ProtoReflect.Descriptor instead.
 func (*UnappliedSetting) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnappliedSetting) GetName() string {
@@ -523,7 +585,7 @@ type SuspectedFault struct {
 
 func (x *SuspectedFault) Reset() {
 	*x = SuspectedFault{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +597,7 @@ func (x *SuspectedFault) String() string {
 func (*SuspectedFault) ProtoMessage() {}
 
 func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +610,7 @@ func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectedFault.ProtoReflect.Descriptor instead.
 func (*SuspectedFault) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuspectedFault) GetScope() string {
@@ -635,7 +697,7 @@ type RegionSummary struct {
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +709,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +722,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionSummary) GetRegion() string {
@@ -722,7 +784,7 @@ type CarrierSummary struct {
 
 func (x *CarrierSummary) Reset() {
 	*x = CarrierSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +796,7 @@ func (x *CarrierSummary) String() string {
 func (*CarrierSummary) ProtoMessage() {}
 
 func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +809,7 @@ func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierSummary.ProtoReflect.Descriptor instead.
 func (*CarrierSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CarrierSummary) GetRegion() string {
@@ -839,7 +901,7 @@ type PolicySummary struct {
 
 func (x *PolicySummary) Reset() {
 	*x = PolicySummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +913,7 @@ func (x *PolicySummary) String() string {
 func (*PolicySummary) ProtoMessage() {}
 
 func (x *PolicySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +926,7 @@ func (x *PolicySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicySummary.ProtoReflect.Descriptor instead.
 func (*PolicySummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PolicySummary) GetPolicy() string {
@@ -901,7 +963,7 @@ type MeteredSite struct {
 
 func (x *MeteredSite) Reset() {
 	*x = MeteredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +975,7 @@ func (x *MeteredSite) String() string {
 func (*MeteredSite) ProtoMessage() {}
 
 func (x *MeteredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +988,7 @@ func (x *MeteredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeteredSite.ProtoReflect.Descriptor instead.
 func (*MeteredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeteredSite) GetSite() string {
@@ -969,7 +1031,7 @@ type SoftwareSummary struct {
 
 func (x *SoftwareSummary) Reset() {
 	*x = SoftwareSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1043,7 @@ func (x *SoftwareSummary) String() string {
 func (*SoftwareSummary) ProtoMessage() {}
 
 func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1056,7 @@ func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoftwareSummary.ProtoReflect.Descriptor instead.
 func (*SoftwareSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SoftwareSummary) GetVersion() uint64 {
@@ -1035,7 +1097,7 @@ type UnhealthySite struct {
 
 func (x *UnhealthySite) Reset() {
 	*x = UnhealthySite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1109,7 @@ func (x *UnhealthySite) String() string {
 func (*UnhealthySite) ProtoMessage() {}
 
 func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1122,7 @@ func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnhealthySite.ProtoReflect.Descriptor instead.
 func (*UnhealthySite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnhealthySite) GetSite() string {
@@ -1120,7 +1182,7 @@ type ImpairedUplink struct {
 
 func (x *ImpairedUplink) Reset() {
 	*x = ImpairedUplink{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1194,7 @@ func (x *ImpairedUplink) String() string {
 func (*ImpairedUplink) ProtoMessage() {}
 
 func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1207,7 @@ func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImpairedUplink.ProtoReflect.Descriptor instead.
 func (*ImpairedUplink) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImpairedUplink) GetName() string {
@@ -1195,7 +1257,7 @@ type UnansweredSite struct {
 
 func (x *UnansweredSite) Reset() {
 	*x = UnansweredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1269,7 @@ func (x *UnansweredSite) String() string {
 func (*UnansweredSite) ProtoMessage() {}
 
 func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1282,7 @@ func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnansweredSite.ProtoReflect.Descriptor instead.
 func (*UnansweredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnansweredSite) GetSite() string {
@@ -1248,10 +1310,15 @@ var File_pathmesh_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x17pathmesh/v1/fleet.proto\x12\vpathmesh.v1\"\x11\n" +
+	"\x17pathmesh/v1/fleet.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pathmesh/v1/history.proto\"\x11\n" +
 	"\x0fGetFleetRequest\"*\n" +
 	"\x14GetSiteHealthRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x9d\x01\n" +
+	"\x15GetSiteHistoryRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x129\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x9d\x01\n" +
 	"\n" +
 	"SiteHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
@@ -1357,10 +1424,11 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\x0eUnansweredSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
-	"\x05heard\x18\x03 \x01(\bR\x05heard2\xa4\x01\n" +
+	"\x05heard\x18\x03 \x01(\bR\x05heard2\xfb\x01\n" +
 	"\fFleetService\x12G\n" +
 	"\bGetFleet\x12\x1c.pathmesh.v1.GetFleetRequest\x1a\x1d.pathmesh.v1.GetFleetResponse\x12K\n" +
-	"\rGetSiteHealth\x12!.pathmesh.v1.GetSiteHealthRequest\x1a\x17.pathmesh.v1.SiteHealthB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
+	"\rGetSiteHealth\x12!.pathmesh.v1.GetSiteHealthRequest\x1a\x17.pathmesh.v1.SiteHealth\x12U\n" +
+	"\x0eGetSiteHistory\x12\".pathmesh.v1.GetSiteHistoryRequest\x1a\x1f.pathmesh.v1.GetHistoryResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
 
 var (
 	file_pathmesh_v1_fleet_proto_rawDescOnce sync.Once
@@ -1374,45 +1442,52 @@ func file_pathmesh_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_fleet_proto_rawDescData
 }
 
-var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_pathmesh_v1_fleet_proto_goTypes = []any{
-	(*GetFleetRequest)(nil),      // 0: pathmesh.v1.GetFleetRequest
-	(*GetSiteHealthRequest)(nil), // 1: pathmesh.v1.GetSiteHealthRequest
-	(*SiteHealth)(nil),           // 2: pathmesh.v1.SiteHealth
-	(*UplinkHealth)(nil),         // 3: pathmesh.v1.UplinkHealth
-	(*GetFleetResponse)(nil),     // 4: pathmesh.v1.GetFleetResponse
-	(*UnappliedSetting)(nil),     // 5: pathmesh.v1.UnappliedSetting
-	(*SuspectedFault)(nil),       // 6: pathmesh.v1.SuspectedFault
-	(*RegionSummary)(nil),        // 7: pathmesh.v1.RegionSummary
-	(*CarrierSummary)(nil),       // 8: pathmesh.v1.CarrierSummary
-	(*PolicySummary)(nil),        // 9: pathmesh.v1.PolicySummary
-	(*MeteredSite)(nil),          // 10: pathmesh.v1.MeteredSite
-	(*SoftwareSummary)(nil),      // 11: pathmesh.v1.SoftwareSummary
-	(*UnhealthySite)(nil),        // 12: pathmesh.v1.UnhealthySite
-	(*ImpairedUplink)(nil),       // 13: pathmesh.v1.ImpairedUplink
-	(*UnansweredSite)(nil),       // 14: pathmesh.v1.UnansweredSite
+	(*GetFleetRequest)(nil),       // 0: pathmesh.v1.GetFleetRequest
+	(*GetSiteHealthRequest)(nil),  // 1: pathmesh.v1.GetSiteHealthRequest
+	(*GetSiteHistoryRequest)(nil), // 2: pathmesh.v1.GetSiteHistoryRequest
+	(*SiteHealth)(nil),            // 3: pathmesh.v1.SiteHealth
+	(*UplinkHealth)(nil),          // 4: pathmesh.v1.UplinkHealth
+	(*GetFleetResponse)(nil),      // 5: pathmesh.v1.GetFleetResponse
+	(*UnappliedSetting)(nil),      // 6: pathmesh.v1.UnappliedSetting
+	(*SuspectedFault)(nil),        // 7: pathmesh.v1.SuspectedFault
+	(*RegionSummary)(nil),         // 8: pathmesh.v1.RegionSummary
+	(*CarrierSummary)(nil),        // 9: pathmesh.v1.CarrierSummary
+	(*PolicySummary)(nil),         // 10: pathmesh.v1.PolicySummary
+	(*MeteredSite)(nil),           // 11: pathmesh.v1.MeteredSite
+	(*SoftwareSummary)(nil),       // 12: pathmesh.v1.SoftwareSummary
+	(*UnhealthySite)(nil),         // 13: pathmesh.v1.UnhealthySite
+	(*ImpairedUplink)(nil),        // 14: pathmesh.v1.ImpairedUplink
+	(*UnansweredSite)(nil),        // 15: pathmesh.v1.UnansweredSite
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*GetHistoryResponse)(nil),    // 17: pathmesh.v1.GetHistoryResponse
 }
 var file_pathmesh_v1_fleet_proto_depIdxs = []int32{
-	3,  // 0: pathmesh.v1.SiteHealth.uplinks:type_name -> pathmesh.v1.UplinkHealth
-	6,  // 1: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
-	7,  // 2: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
-	8,  // 3: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
-	9,  // 4: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
-	10, // 5: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
-	11, // 6: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
-	12, // 7: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
-	14, // 8: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
-	5,  // 9: pathmesh.v1.GetFleetResponse.unapplied_settings:type_name -> pathmesh.v1.UnappliedSetting
-	13, // 10: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
-	0,  // 11: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
-	1,  // 12: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
-	4,  // 13: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
-	2,  // 14: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 0: pathmesh.v1.GetSiteHistoryRequest.start_time:type_name -> google.protobuf.Timestamp
+	16, // 1: pathmesh.v1.GetSiteHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
+	4,  // 2: pathmesh.v1.SiteHealth.uplinks:type_name -> pathmesh.v1.UplinkHealth
+	7,  // 3: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
+	8,  // 4: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
+	9,  // 5: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
+	10, // 6: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
+	11, // 7: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
+	12, // 8: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
+	13, // 9: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
+	15, // 10: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
+	6,  // 11: pathmesh.v1.GetFleetResponse.unapplied_settings:type_name -> pathmesh.v1.UnappliedSetting
+	14, // 12: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
+	0,  // 13: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
+	1,  // 14: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
+	2,  // 15: pathmesh.v1.FleetService.GetSiteHistory:input_type -> pathmesh.v1.GetSiteHistoryRequest
+	5,  // 16: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
+	3,  // 17: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
+	17, // 18: pathmesh.v1.FleetService.GetSiteHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_fleet_proto_init() }
@@ -1420,13 +1495,14 @@ func file_pathmesh_v1_fleet_proto_init() {
 	if File_pathmesh_v1_fleet_proto != nil {
 		return
 	}
+	file_pathmesh_v1_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_fleet_proto_rawDesc), len(file_pathmesh_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

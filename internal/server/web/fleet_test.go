@@ -51,14 +51,18 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 	for selector, expected := range map[string][]string{
 		"#faults li":                 {"Carrier isp in region west"},
 		".totals dd":                 {"4 of 5", "2", "2 of 9", "1.5 Mbit/s"},
-		"#regions .suspected":        {"Suspected (loss): 0 of 4 up, 3 degraded"},
+		"#regions .suspected":        {"Suspected (loss): 0 of 4 up, 3 degraded, 1 without an answer"},
 		"#policies td:first-child":   {markupName},
 		"#unanswered td:first-child": {"west-4"},
 		"#software td":               {"7", "v1", "1", "east-1"},
 	} {
 		page.ExpectTexts(selector, expected...)
 	}
-	page.SetInput("#site-filter", "Degraded")
+	for _, verdict := range []string{"Degraded", "unhealthy"} {
+		page.SetInput("#site-filter", verdict)
+		page.ExpectTexts("#matches td:first-child", "west-1", "west-2")
+	}
+	page.SetInput("#site-filter", "isp Degraded")
 	page.ExpectTexts("#unhealthy td:first-child", "west-2")
 	page.Click("#unhealthy a")
 	page.WaitForText("#site-health .bad", "Not ready: disk; "+markupName)

@@ -55,3 +55,17 @@ func limitRate(next http.Handler) http.Handler {
 		next.ServeHTTP(writer, request)
 	})
 }
+
+// limitConcurrency serves one request at a time, for an endpoint whose work grows with the disk or the mesh. The others wait until their timeout.
+func limitConcurrency(next http.Handler) http.Handler {
+	slot := make(chan struct{}, 1)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case slot <- struct{}{}:
+			defer func() { <-slot }()
+			next.ServeHTTP(writer, request)
+		case <-request.Context().Done():
+			http.Error(writer, "another request to this endpoint is still running", http.StatusTooManyRequests)
+		}
+	})
+}

@@ -35,6 +35,9 @@ type StatusSource interface {
 	ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error)
 	GetFleet(ctx context.Context, request *pathmeshv1.GetFleetRequest) (*pathmeshv1.GetFleetResponse, error)
 	GetSiteHealth(ctx context.Context, request *pathmeshv1.GetSiteHealthRequest) (*pathmeshv1.SiteHealth, error)
+	GetHistory(ctx context.Context, request *pathmeshv1.GetHistoryRequest) (*pathmeshv1.GetHistoryResponse, error)
+	GetSiteHistory(ctx context.Context, request *pathmeshv1.GetSiteHistoryRequest) (*pathmeshv1.GetHistoryResponse, error)
+	ListRoutes(ctx context.Context, request *pathmeshv1.ListRoutesRequest) (*pathmeshv1.ListRoutesResponse, error)
 }
 
 // NewServer returns the server for a listener at listenAddress.
@@ -77,6 +80,12 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 	mux.Handle("GET /api/site", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
 		return source.GetSiteHealth(ctx, &pathmeshv1.GetSiteHealthRequest{Site: query.Get("site")})
 	}))
+	mux.Handle("GET /api/history", limitConcurrency(newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		return getHistory(ctx, source, query)
+	})))
+	mux.Handle("GET /api/routes", limitConcurrency(newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		return source.ListRoutes(ctx, &pathmeshv1.ListRoutesRequest{Destination: query.Get("destination"), Site: query.Get("site"), Limit: pageRowLimit})
+	})))
 	return newGuardedServer(listenAddress, mux)
 }
 

@@ -38,6 +38,9 @@ const (
 	// FleetServiceGetSiteHealthProcedure is the fully-qualified name of the FleetService's
 	// GetSiteHealth RPC.
 	FleetServiceGetSiteHealthProcedure = "/pathmesh.v1.FleetService/GetSiteHealth"
+	// FleetServiceGetSiteHistoryProcedure is the fully-qualified name of the FleetService's
+	// GetSiteHistory RPC.
+	FleetServiceGetSiteHistoryProcedure = "/pathmesh.v1.FleetService/GetSiteHistory"
 )
 
 // FleetServiceClient is a client for the pathmesh.v1.FleetService service.
@@ -46,6 +49,8 @@ type FleetServiceClient interface {
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	// Asks one site. It fails with UNAVAILABLE if that site does not answer within 3 s.
 	GetSiteHealth(context.Context, *v1.GetSiteHealthRequest) (*v1.SiteHealth, error)
+	// Asks one site for the parts of its history that name no address: uplinks, breaches and gaps.
+	GetSiteHistory(context.Context, *v1.GetSiteHistoryRequest) (*v1.GetHistoryResponse, error)
 }
 
 // NewFleetServiceClient constructs a client for the pathmesh.v1.FleetService service. By default,
@@ -71,13 +76,20 @@ func NewFleetServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(fleetServiceMethods.ByName("GetSiteHealth")),
 			connect.WithClientOptions(opts...),
 		),
+		getSiteHistory: connect.NewClient[v1.GetSiteHistoryRequest, v1.GetHistoryResponse](
+			httpClient,
+			baseURL+FleetServiceGetSiteHistoryProcedure,
+			connect.WithSchema(fleetServiceMethods.ByName("GetSiteHistory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // fleetServiceClient implements FleetServiceClient.
 type fleetServiceClient struct {
-	getFleet      *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
-	getSiteHealth *connect.Client[v1.GetSiteHealthRequest, v1.SiteHealth]
+	getFleet       *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
+	getSiteHealth  *connect.Client[v1.GetSiteHealthRequest, v1.SiteHealth]
+	getSiteHistory *connect.Client[v1.GetSiteHistoryRequest, v1.GetHistoryResponse]
 }
 
 // GetFleet calls pathmesh.v1.FleetService.GetFleet.
@@ -98,12 +110,23 @@ func (c *fleetServiceClient) GetSiteHealth(ctx context.Context, req *v1.GetSiteH
 	return nil, err
 }
 
+// GetSiteHistory calls pathmesh.v1.FleetService.GetSiteHistory.
+func (c *fleetServiceClient) GetSiteHistory(ctx context.Context, req *v1.GetSiteHistoryRequest) (*v1.GetHistoryResponse, error) {
+	response, err := c.getSiteHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FleetServiceHandler is an implementation of the pathmesh.v1.FleetService service.
 type FleetServiceHandler interface {
 	// Asks every site that this gateway can reach, usually within 2 s. A result is reused for 1 s.
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	// Asks one site. It fails with UNAVAILABLE if that site does not answer within 3 s.
 	GetSiteHealth(context.Context, *v1.GetSiteHealthRequest) (*v1.SiteHealth, error)
+	// Asks one site for the parts of its history that name no address: uplinks, breaches and gaps.
+	GetSiteHistory(context.Context, *v1.GetSiteHistoryRequest) (*v1.GetHistoryResponse, error)
 }
 
 // NewFleetServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -125,12 +148,20 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(fleetServiceMethods.ByName("GetSiteHealth")),
 		connect.WithHandlerOptions(opts...),
 	)
+	fleetServiceGetSiteHistoryHandler := connect.NewUnaryHandlerSimple(
+		FleetServiceGetSiteHistoryProcedure,
+		svc.GetSiteHistory,
+		connect.WithSchema(fleetServiceMethods.ByName("GetSiteHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pathmesh.v1.FleetService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FleetServiceGetFleetProcedure:
 			fleetServiceGetFleetHandler.ServeHTTP(w, r)
 		case FleetServiceGetSiteHealthProcedure:
 			fleetServiceGetSiteHealthHandler.ServeHTTP(w, r)
+		case FleetServiceGetSiteHistoryProcedure:
+			fleetServiceGetSiteHistoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -146,4 +177,8 @@ func (UnimplementedFleetServiceHandler) GetFleet(context.Context, *v1.GetFleetRe
 
 func (UnimplementedFleetServiceHandler) GetSiteHealth(context.Context, *v1.GetSiteHealthRequest) (*v1.SiteHealth, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.FleetService.GetSiteHealth is not implemented"))
+}
+
+func (UnimplementedFleetServiceHandler) GetSiteHistory(context.Context, *v1.GetSiteHistoryRequest) (*v1.GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.FleetService.GetSiteHistory is not implemented"))
 }

@@ -32,8 +32,11 @@ function describeFleet() {
 
 function describeCarrier(carrier) {
   if (!carrier) return null;
+  const silentCount = carrier.uplinkCount - carrier.upCount - carrier.downCount - carrier.degradedCount - carrier.unknownCount;
+  if (silentCount === carrier.uplinkCount) return createState(`${silentCount} unknown: no site answered`, "muted");
   const counts = {
     down: carrier.downCount, degraded: carrier.degradedCount, unknown: carrier.unknownCount, drained: carrier.drainedCount,
+    "without an answer": silentCount,
   };
   const phrases = Object.entries(counts).filter(([, count]) => count > 0).map(([state, count]) => `${count} ${state}`);
   const text = [`${carrier.upCount} of ${carrier.uplinkCount} up`, ...phrases].join(", ");
@@ -69,6 +72,7 @@ function renderSite(site, { className, text }, uplinks = []) {
   if (site !== getSelectedSite()) return;
   getElement("site").hidden = !site;
   getElement("site-title").textContent = `Site ${site}`;
+  getElement("site-history").href = `history.html?${new URLSearchParams({ gateway: site })}`;
   getElement("site-health").replaceChildren(createState(text, className));
   renderTable(getElement("site-uplinks"), [
     { title: "Uplink", getCell: ({ name }) => name },
@@ -90,10 +94,16 @@ async function refreshSite() {
   }
 }
 
+// matchesFilter also searches the words by which the page and the commands judge a site. Only an unhealthy one has notReadyCauses.
+function matchesFilter({ site, region, summary = "", notReadyCauses }, filter) {
+  const verdict = notReadyCauses ? ["unhealthy", notReadyCauses.length > 0 ? "not ready" : "degraded"] : [];
+  return `${site} ${region} ${summary}`.toLowerCase().includes(filter) || verdict.some((word) => word.startsWith(filter));
+}
+
 function renderSiteLists() {
   const filter = getElement("site-filter").value.trim().toLowerCase();
   const renderList = (id, columns, sites) => renderTable(getElement(id), [...siteColumns, ...columns],
-    sites.filter(({ site, region, summary = "" }) => `${site} ${region} ${summary}`.toLowerCase().includes(filter)),
+    sites.filter((site) => matchesFilter(site, filter)),
     filter ? "No site matches." : "None.");
   getElement("matches").hidden = !filter;
   renderList("matches", [
@@ -133,6 +143,11 @@ function renderFleet() {
     { title: "Flows", numeric: true, getCell: (policy) => policy.flowCount },
     { title: "Out of SLA", numeric: true, getCell: (policy) => policy.outOfSlaFlowCount },
   ], fleet.policies, "No flows.");
+  renderTable(getElement("settings"), [
+    { title: "Setting", getCell: ({ name }) => name },
+    { title: "Sites", numeric: true, getCell: ({ sites }) => sites.length },
+    { title: "Names", wrapped: true, getCell: ({ sites }) => formatSiteNames(sites) },
+  ], fleet.unappliedSettings, "None.");
   renderTable(getElement("software"), [
     { title: "Version", getCell: ({ version }) => Number(version) || "catching up" },
     { title: "Release", getCell: ({ release }) => release },

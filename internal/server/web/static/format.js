@@ -14,3 +14,15 @@ export function formatDuration(seconds) {
 }
 
 export const formatClockTime = (time) => new Date(time).toLocaleTimeString([], { hourCycle: "h23", timeStyle: "medium" });
+export const formatDateTime = (time) => `${new Date(time).toLocaleDateString([], { month: "short", day: "numeric" })} ${formatClockTime(time)}`;
+
+export const formatTuple = ({ protocol, source, destination }) => `${protocol} ${source} > ${destination}`;
+
+export function formatPath(path) {
+  const relay = path.relayId ? `${path.relay}:${path.relayInUplink}/${path.relayOutUplink} > ` : "";
+  return `${path.localUplink} > ${relay}${path.site}:${path.remoteUplink}`;
+}
+
+// formatQuality returns null without measurements.
+export const formatQuality = (quality) =>
+  quality ? `${quality.latencyMs.toFixed(1)} ms, jitter ${quality.jitterMs.toFixed(1)} ms, loss ${quality.lossPercent.toFixed(1)}%` : null;

@@ -1,17 +1,17 @@
 // Polls the gateway's read-only JSON endpoints and renders the page.
 
-import { listOutages, renderChart } from "./chart.js";
-import { formatClockTime, formatDuration, formatRate, formatSize } from "./format.js";
+import { createSeriesLabel, getSeriesColor, listOutages, renderChart } from "./chart.js";
+import { formatClockTime, formatDateTime, formatDuration, formatPath, formatQuality, formatRate, formatSize, formatTuple } from "./format.js";
 import { createUplinkState, describeHealth } from "./health.js";
 import { fetchJSON, startPolling } from "./poll.js";
-import { createElement, createState, renderTable } from "./table.js";
+import { refreshRoutes } from "./routes.js";
+import { createDetailedCell, createElement, createState, renderTable } from "./table.js";
 
 const refreshIntervalMs = 1_000;
 const historySpanMs = 600_000;
 // Each kind of event has its own limit, so that a burst of one kind displaces no other.
 const maxEventCounts = { flows_moved: 200, sla_breach: 100, sla_breach_ended: 100, path_down: 60, path_failed: 60, path_recovered: 60 };
 const defaultMaxEventCount = 30;
-const seriesColors = ["#3b7ddd", "#e08a1e", "#2ea36b", "#d1495b", "#8f6bd1", "#1aa7b8", "#a0764b", "#d667b3", "#7d8794"];
 const stateClasses = { alive: "good", down: "bad", failed: "bad" };
 
 const seriesByPath = new Map();
@@ -26,25 +26,17 @@ let lastSequence = 0;
 let lastUptimeSeconds = 0;
 
 const getElement = (id) => document.getElementById(id);
-const formatTime = ({ time }) => `${new Date(time).toLocaleDateString([], { month: "short", day: "numeric" })} ${formatClockTime(time)}`;
+const formatTime = ({ time }) => formatDateTime(time);
 
-function formatPath(path) {
-  const relay = path.relayId ? `${path.relay}:${path.relayInUplink}/${path.relayOutUplink} > ` : "";
-  return `${path.localUplink} > ${relay}${path.site}:${path.remoteUplink}`;
+// formatMovedFlows names one flow of a move. The history has the others.
+function formatMovedFlows({ tuple, flowIds, flowCount, inbound, policy, to }) {
+  const cell = createDetailedCell(tuple ? formatTuple(tuple) : `flow ${flowIds[0]}`, inbound ? "inbound" : "owned");
+  const href = `history.html?${new URLSearchParams({ policy, site: to.path.site })}`;
+  if (flowCount > 1) cell.lastChild.append(", ", createElement("a", { href }, `with ${flowCount - 1} more`));
+  return cell;
 }
 
-function formatMovedFlows({ tuple, flowIds, flowCount, inbound }) {
-  const name = tuple ? `${tuple.protocol} ${tuple.source} > ${tuple.destination}` : `flow ${flowIds[0]}`;
-  const details = (inbound ? "inbound" : "owned") + (flowCount > 1 ? `, with ${flowCount - 1} more` : "");
-  return createElement("span", {}, name, createElement("div", { className: "muted" }, details));
-}
-
-function formatMoveEnd({ path, state, measurements }) {
-  const quality = state === "alive" && measurements
-    ? `${measurements.latencyMs.toFixed(1)} ms, jitter ${measurements.jitterMs.toFixed(1)} ms, loss ${measurements.lossPercent.toFixed(1)}%`
-    : state;
-  return createElement("span", {}, formatPath(path), createElement("div", { className: "muted" }, quality));
-}
+const formatMoveEnd = ({ path, state, measurements }) => createDetailedCell(formatPath(path), state === "alive" && formatQuality(measurements) || state);
 
 // getSelectedSite returns the same site until the user selects another, even if it is no longer a peer.
 function getSelectedSite() {
@@ -87,6 +79,16 @@ function renderRedundancy({ redundancy }) {
   ], redundancy ? [redundancy] : [], "No flow has a second path.");
 }
 
+function renderSettings({ settings }) {
+  const formatSource = ({ source, maskedSource, error }) =>
+    error ? createState(`${source}, not applied: ${error}`, "bad") : maskedSource ? createState(`${source}, which overrides ${maskedSource}`, "warning") : source;
+  renderTable(getElement("settings"), [
+    { title: "Setting", getCell: ({ name }) => name },
+    { title: "Value", wrapped: true, getCell: ({ value }) => value },
+    { title: "Source", wrapped: true, getCell: formatSource },
+  ], settings, "None.");
+}
+
 function renderPeers() {
   const filter = getElement("peer-filter").value.trim().toLowerCase();
   const selectedSite = getSelectedSite();
@@ -108,8 +110,10 @@ function recordSamples(paths, now) {
   for (const { path, samples } of paths) {
     const key = formatPath(path);
     if (!seriesByPath.has(key)) {
-      const colorIndex = listSeries(path.site).length;
-      seriesByPath.set(key, { site: path.site, name: key, color: seriesColors[colorIndex % seriesColors.length], samples: [] });
+      const usedColors = listSeries(path.site).map((series) => series.color);
+      let colorIndex = 0;
+      while (usedColors.includes(getSeriesColor(colorIndex)) && colorIndex < usedColors.length) colorIndex++;
+      seriesByPath.set(key, { site: path.site, name: key, path, color: getSeriesColor(colorIndex), samples: [] });
     }
     const series = seriesByPath.get(key);
     // Samples are whole seconds apart, but the time of one sample varies slightly between responses.
@@ -132,11 +136,10 @@ function formatOutageCount(series) {
 
 function renderPaths(site, paths, isPeer) {
   const getSeries = ({ path }) => seriesByPath.get(formatPath(path));
-  const createLabel = (status) => {
-    const label = createElement("span", { className: "series" }, formatPath(status.path));
-    label.style.borderColor = getSeries(status)?.color ?? "transparent";
-    return label;
-  };
+  const createLabel = (status) => createSeriesLabel(formatPath(status.path), getSeries(status)?.color);
+  // The table is the charts' legend, so it also lists the paths that they still show.
+  const formerPaths = listSeries(site).filter((series) => !paths.some((status) => getSeries(status) === series))
+    .map(({ path }) => ({ path, state: "no longer measured" }));
   // The measurements of a path that has stopped answering are those from before it did.
   const getMeasurements = ({ state, measurements }) => state === "alive" ? measurements : null;
   const formatLoss = (status) => stateClasses[status.state] === "bad" ? "100" : getMeasurements(status)?.lossPercent.toFixed(2);
@@ -150,7 +153,7 @@ function renderPaths(site, paths, isPeer) {
     { title: "Loss, %", numeric: true, getCell: formatLoss },
     { title: "Outages", numeric: true, getCell: (status) => formatOutageCount(getSeries(status)) },
     { title: "Samples", numeric: true, getCell: (status) => getMeasurements(status)?.sampleCount },
-  ], paths, site && !isPeer ? `${site} is not an active peer now, so its paths are not measured.` : "No measured paths.");
+  ], isPeer ? [...paths, ...formerPaths] : [], site && !isPeer ? `${site} is not an active peer now, so its paths are not measured.` : "No measured paths.");
 }
 
 function renderCharts(site) {
@@ -226,6 +229,7 @@ async function refreshPage() {
     const status = await fetchJSON("status");
     renderStatus(status);
     renderRedundancy(status);
+    renderSettings(status);
     ({ peers } = await fetchJSON("peers"));
     renderPeers();
     await Promise.all([refreshPaths(), refreshEvents(status.uptimeSeconds)]);
@@ -240,6 +244,8 @@ getElement("peer-filter").addEventListener("input", renderPeers);
 addEventListener("resize", () => renderCharts(getSelectedSite()));
 addEventListener("hashchange", () => {
   renderPeers();
+  getElement("paths-title").scrollIntoView({ block: "nearest" }); // On a phone, the paths are below the screen.
   refreshPaths().catch(() => {}); // The next poll reports a failure.
 });
+refreshRoutes();
 startPolling({ refresh: refreshPage, intervalMs: refreshIntervalMs, staleText: "No answer from the gateway" });

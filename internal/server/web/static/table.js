@@ -10,6 +10,8 @@ export function createElement(tagName, properties, ...children) {
 
 export const createState = (text, className) => createElement("span", { className: `state ${className}` }, text);
 
+export const createDetailedCell = (text, details) => createElement("span", {}, text, createElement("div", { className: "muted" }, details));
+
 // renderTable shows items in table. A column is {title, getCell(item), numeric, wrapped}.
 export function renderTable(table, columns, items, emptyText) {
   const createCell = (tagName, column, content) => {
