@@ -46,6 +46,9 @@ type Guard struct {
 	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
 	// SpaceResolvers lists such addresses in the unassigned part of the address space. They also bypass its route to the device.
 	SpaceResolvers []netip.Prefix `json:"space_resolvers,omitempty"`
+	// Permitted holds the site's permitted_prefixes. DeviceName is empty if there are none.
+	Permitted  []netip.Prefix `json:"permitted,omitempty"`
+	DeviceName string         `json:"device_name,omitempty"`
 }
 
 // LocalPrefix is a part of the guarded addresses that the main table delivers.
@@ -78,6 +81,9 @@ func newGuard(active *config.Config, inventory Inventory, endpoints []netip.Addr
 	b.addResolvers(active)
 	b.addOwnPrefixes()
 	b.addLANRoutes()
+	if site := active.Site(inventory.SiteID); site != nil && len(site.PermittedPrefixes) > 0 {
+		b.Permitted, b.DeviceName = site.PermittedPrefixes, host.deviceName
+	}
 	return b.Guard
 }
 

@@ -162,6 +162,13 @@ func (g *Guard) appendLearnedLookup(rules []rtnl.Rule, rule rtnl.Rule) []rtnl.Ru
 
 func (g *Guard) listLookups(family rtnl.Family) []rtnl.Rule {
 	rules := g.appendLearnedLookup(g.listLocalLookups(), rtnl.Rule{Priority: priorityShared})
+	// The site announces a new route at once, while the next pass may be seconds away. The forwarder writes only packets for the site's addresses.
+	for _, prefix := range g.Permitted {
+		rules = append(rules, rtnl.Rule{
+			Priority: priorityToUplink, InputInterface: g.DeviceName, To: prefix,
+			Table: rtnl.MainTable, MinPrefixLength: prefix.Bits(), SuppressedGroup: deviceGroup,
+		})
+	}
 	rules = append(rules,
 		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},
 		rtnl.Rule{Priority: priorityExclusive, Table: exclusiveTable},

@@ -68,3 +68,14 @@ func TestLearnedPrefixWithinALocalOneKeepsTheLongestMatch(t *testing.T) {
 	}
 	checkTableIsEmpty()
 }
+
+func TestNewRouteOfTheSiteIsDeliveredBeforeTheNextPass(t *testing.T) {
+	options := createHost(t)
+	active := configtest.ApplyText(t, declareAddressSpace(t, configtest.New(t, 6)), "update site site-6 permitted_prefixes=10.64.0.0/12")
+	installer := newTestInstaller(t, options, active)
+	installer.SetConfig(active, false)
+	installer.Reconcile()
+	netnstest.RunCommands(t, "route add 10.64.1.0/24 via 10.0.6.9\nroute add 10.0.0.0/8 via 198.18.6.1")
+	const fromMesh = " from 10.0.1.2 iif device"
+	checkLookups(t, map[string]string{"10.64.1.1" + fromMesh: "lan", "10.64.2.1" + fromMesh: "device"})
+}

@@ -30,22 +30,23 @@ const maxSocketPathLength = 107
 
 // settingsFile is the part of a gateway's settings that the lab sets. It is written as JSON, which is valid YAML.
 type settingsFile struct {
-	KeyFile           string               `json:"key_file"`
-	GenesisFile       string               `json:"genesis_file"`
-	DataDirectory     string               `json:"data_directory"`
-	RuntimeDirectory  string               `json:"runtime_directory"`
-	HTTPListen        string               `json:"http_listen"`
-	Strategy          string               `json:"strategy,omitzero"`
-	TickInterval      units.Duration       `json:"tick_interval,omitzero"`
-	IdleProbeInterval units.Duration       `json:"idle_probe_interval,omitzero"`
-	Redundancy        *bool                `json:"redundancy,omitzero"`
-	Grants            *bool                `json:"grants,omitzero"`
-	RateControl       *bool                `json:"rate_control,omitzero"`
-	LogLevel          string               `json:"log_level,omitzero"`
-	Uplinks           []uplinkSettings     `json:"uplinks"`
-	LANs              []struct{}           `json:"lan,omitzero"`
-	Routes            config.RouteSettings `json:"routes,omitzero"`
-	Forwarder         forwarderSettings    `json:"forwarder,omitzero"`
+	KeyFile           string            `json:"key_file"`
+	GenesisFile       string            `json:"genesis_file"`
+	DataDirectory     string            `json:"data_directory"`
+	RuntimeDirectory  string            `json:"runtime_directory"`
+	HTTPListen        string            `json:"http_listen"`
+	Strategy          string            `json:"strategy,omitzero"`
+	TickInterval      units.Duration    `json:"tick_interval,omitzero"`
+	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
+	Redundancy        *bool             `json:"redundancy,omitzero"`
+	Grants            *bool             `json:"grants,omitzero"`
+	RateControl       *bool             `json:"rate_control,omitzero"`
+	LogLevel          string            `json:"log_level,omitzero"`
+	Uplinks           []uplinkSettings  `json:"uplinks"`
+	LANs              []struct{}        `json:"lan,omitzero"`
+	Forwarder         forwarderSettings `json:"forwarder,omitzero"`
+
+	Routes config.RouteSettings `json:"routes,omitzero"`
 }
 
 type forwarderSettings struct {
