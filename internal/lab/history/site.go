@@ -23,6 +23,7 @@ type Site struct {
 	Usage          []UsageSample
 	Scheduler      []SchedulerSample
 	Endpoints      []EndpointSample
+	Routes         []RoutePeriod // in order of Start
 }
 
 // FlowID identifies a flow in a run.

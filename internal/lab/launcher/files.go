@@ -46,6 +46,8 @@ type settingsFile struct {
 	Uplinks           []uplinkSettings  `json:"uplinks"`
 	LANs              []struct{}        `json:"lan,omitzero"`
 	Forwarder         forwarderSettings `json:"forwarder,omitzero"`
+
+	Routes config.RouteSettings `json:"routes,omitzero"`
 }
 
 type forwarderSettings struct {
@@ -66,8 +68,8 @@ func (l *Launcher) getSiteDirectory(siteName string) string {
 	return filepath.Join(l.Directory(), sitesDirectoryName, siteName)
 }
 
-// AddGateway writes the files of a gateway whose uplinks bind port. It does not start the process.
-func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uint16) (*Gateway, error) {
+// AddGateway writes the files of a gateway whose uplinks bind port. importTable may be 0. It does not start the process.
+func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uint16, importTable uint32) (*Gateway, error) {
 	if socket := l.GetAPISocket(site.Name); len(socket) > maxSocketPathLength {
 		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d; select a shorter --directory",
 			socket, len(socket), maxSocketPathLength)
@@ -83,6 +85,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 		HTTPListen: cmp.Or(l.options.HTTPAddresses[site.Name], "off"),
 		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel, Forwarder: forwarderSettings{Enabled: l.options.Forwarder},
 		TickInterval: units.Duration(l.options.TickInterval), IdleProbeInterval: units.Duration(l.options.IdleProbeInterval),
+	}
+	if importTable != 0 {
+		file.Routes.ImportTable = &importTable
 	}
 	// The previous release refuses the setting, and an upgrade from it needs none.
 	if l.options.Forwarder && l.options.PreviousBinary == "" {

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 const (
@@ -43,6 +44,8 @@ type node struct {
 	savedDisk   *store.Memory    // for scenario.DiskOld
 	groupMemory *mesh.HeapMemory // nil before the first start and after a reboot
 	process     *process         // nil while the gateway is stopped
+
+	localRoutes rib.Set
 
 	interfaces      []underlay.Interface
 	inbox           inbox
