@@ -112,16 +112,12 @@ func TestFailoverBetweenSlowPathsIsInTime(t *testing.T) {
 	f.expectFailover(id)
 }
 
-func TestFlowReturnsToItsSiteIfTheOtherFallsSilentDuringTheChange(t *testing.T) {
+func TestUnacknowledgedSiteChangeIsRevertedWhenTheSiteReturns(t *testing.T) {
 	f, id := newServiceFixture(t)
 	owned := f.source.Flows().Find(id)
 	failUplinks(f.Nodes[0], mpls, isp, lte)
 	f.waitUntil(5*time.Second, "a move to site 2", func() bool { return f.getChosenPath(owned).Site == 2 })
 	f.Nodes[1].IsPaused = true
 	failUplinks(f.Nodes[0], mpls)
-	timeout := 1500 * time.Millisecond
-	if owned.Group().Path.Site == 2 { // The change has taken effect, so site 2 has the service's affinity.
-		timeout += f.source.Config().Service(toService.Service).FailoverDelay
-	}
-	f.waitUntil(timeout, "the return", func() bool { return f.getChosenPath(owned).Site == 1 })
+	f.waitUntil(1500*time.Millisecond, "the reversal", func() bool { return f.getChosenPath(owned).Site == 1 })
 }

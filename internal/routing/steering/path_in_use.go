@@ -21,11 +21,12 @@ type pathInUse struct {
 	secondPathGroupCount int
 
 	// The summary of groups, so that a tick tests a healthy path once and not once per policy.
-	isStale        bool
-	strictest      policy.SLA
-	hasCritical    bool
-	isPermitted    bool // by every policy
-	needsEveryTick bool // a group has a pending move, has lost its site, or has or may get a second path
+	isStale     bool
+	strictest   policy.SLA
+	hasCritical bool
+	isPermitted bool // by every policy
+	// everyTickGroups have a pending move, have lost their site, or have or may get a second path.
+	everyTickGroups []*flow.Group
 
 	// The strictest SLA of the flows that have used the path, for which it is watched until watchEndTime.
 	watchedSLA   policy.SLA
@@ -142,10 +143,13 @@ func (s *Steering) refreshEmptyPath(now mesh.Time, u *pathInUse) bool {
 
 func (s *Steering) summarizeGroups(u *pathInUse) {
 	u.isStale, u.hasCritical, u.isPermitted = false, false, true
-	u.needsEveryTick = slices.ContainsFunc(u.groups, func(group *flow.Group) bool {
-		return s.findPendingMove(group) != nil || s.hasLostSite(group) ||
-			group.Second.Exists() || group.MayHaveSecondPath() && group.Policy.Redundancy != policy.RedundancyNone
-	})
+	u.everyTickGroups = slices.Delete(u.everyTickGroups, 0, len(u.everyTickGroups))
+	for _, group := range u.groups {
+		if group.Second.Exists() || group.Policy.Redundancy != policy.RedundancyNone && group.MayHaveSecondPath() ||
+			s.findPendingMove(group) != nil || s.hasLostSite(group) {
+			u.everyTickGroups = append(u.everyTickGroups, group)
+		}
+	}
 	if len(u.groups) == 0 {
 		u.timers.BreachTime = 0
 		return
@@ -181,7 +185,9 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	if len(u.groups) == 0 {
 		return
 	}
-	if current.Liveness != selector.LivenessUp || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
+	isImpaired := current.Liveness != selector.LivenessUp || u.timers.BreachTime != 0 || selector.MayCongest(&current) ||
+		u.monitor.Peer.WithdrawalTime() != 0
+	if isImpaired {
 		s.suspendJoins(u)
 	}
 	if current.Liveness != selector.LivenessUp {
@@ -200,9 +206,11 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	if !isReviewDue && u.isInLastingBreach(now) && !s.drawReview(lastingBreachStepInterval) {
 		return
 	}
-	if isReviewDue || u.needsEveryTick || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
-		s.stepGroups(now, u, isReviewDue, func(*flow.Group) bool { return true })
+	groups := u.everyTickGroups
+	if isReviewDue || isImpaired {
+		groups = u.groups
 	}
+	s.stepGroups(now, u, groups, isReviewDue, func(*flow.Group) bool { return true })
 }
 
 // lastingBreachStepInterval is the mean interval between the steps of a path in a lasting breach, each of which describes all paths to its site.
@@ -263,7 +271,8 @@ func (s *Steering) stepFailingPaths(now mesh.Time) {
 	for _, isCritical := range [...]bool{true, false} {
 		for _, u := range s.failing {
 			if u.isStepDue {
-				s.stepGroups(now, u, s.drawReview(selector.ReviewInterval), func(group *flow.Group) bool { return group.Policy.IsCritical() == isCritical })
+				isReviewDue := s.drawReview(selector.ReviewInterval)
+				s.stepGroups(now, u, u.groups, isReviewDue, func(group *flow.Group) bool { return group.Policy.IsCritical() == isCritical })
 			}
 		}
 	}

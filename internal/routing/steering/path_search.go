@@ -16,6 +16,8 @@ const (
 	maxRoundInterval = 6400 * time.Millisecond
 	// maxBlockedRoundInterval applies while a flow has no path, so that it leaves within 3 s once one delivers.
 	maxBlockedRoundInterval = 500 * time.Millisecond
+	// blockedRoundInterval leaves a round its answer within that time.
+	blockedRoundInterval = maxBlockedRoundInterval - 100*time.Millisecond
 	// urgentSearchDuration is the age of a search until which it asks many relays, and wakes them.
 	urgentSearchDuration = 700 * time.Millisecond
 	// searchIdleTimeout is how long a search is kept after a flow last needed it, and a relay stays an active peer.
@@ -127,7 +129,7 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	current.addSLA(flowPolicy.SLA)
 	interval := min(s.prober.TickInterval()+2*s.prober.TimeoutMargin(now)+current.lastRoundTime.Sub(current.startTime), maxRoundInterval)
 	if isBlocked {
-		interval = min(interval, maxBlockedRoundInterval)
+		interval = min(interval, blockedRoundInterval)
 	}
 	// A path through a new relay takes three rounds: to test the first leg, to test the second, and to report it.
 	if isBlocked && s.mayAskEveryRelay() && now.Sub(current.startTime) < mesh.MaxFailoverTime {

@@ -26,6 +26,7 @@ const (
 type pendingMove struct {
 	pathgroup.Decision
 	group       *flow.Group // nil once the move has ended
+	startTime   mesh.Time   // of the first decision for its path
 	isTentative bool        // it waits for a plan that makes it final
 }
 
@@ -54,14 +55,17 @@ func (s *Steering) isOtherGroupLeaving(group *flow.Group) bool {
 
 // requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
 func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.Decision, plan *selector.Plan) {
-	next := pendingMove{group: group, isTentative: plan.IsTentative}
+	next, current := pendingMove{group: group, startTime: now, isTentative: plan.IsTentative}, s.findPendingMove(group)
+	if current != nil && current.Path == decision.Path {
+		next.startTime = current.startTime
+	}
 	next.Decision = pathgroup.Decision{Decision: decision, Version: s.config.Version, Time: now, IsUrgent: plan.IsUrgent, IsOptional: plan.IsOptional}
 	if next.isTentative && decision.Path.Site == group.Path.Site {
 		s.probeAddedPaths(now, &next)
 	} else if next.isTentative || !s.tryMove(now, &next) {
 		return
 	}
-	if current := s.findPendingMove(group); current != nil {
+	if current != nil {
 		*current = next
 		return
 	}
@@ -77,6 +81,11 @@ func (s *Steering) tryMove(now mesh.Time, move *pendingMove) (mustWait bool) {
 		return false
 	}
 	group := move.group
+	// A change of site resets connections and may have no way back, so it needs a round trip that began after the decision.
+	if move.Path.Site != group.Path.Site && s.GetEvidence(now, move.Path).RoundTripTime < move.startTime {
+		s.RequestRoundTrip(now, move.Path)
+		return true
+	}
 	err := s.table.MoveGroup(now, group, move.Decision)
 	if err == nil {
 		s.cancelMove(group)

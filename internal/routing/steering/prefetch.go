@@ -16,19 +16,17 @@ func (s *Steering) prefetchPathsInUse() {
 			if u.monitor != nil {
 				u.monitor.Prefetch(depth)
 			}
-			if u.needsEveryTick {
-				u.prefetchGroups(depth)
-			}
+			u.prefetchGroups(depth)
 		}
 	}
 }
 
 func (u *pathInUse) prefetchGroups(depth prefetch.Depth) {
 	if depth == 0 {
-		prefetch.Slice(u.groups)
+		prefetch.Slice(u.everyTickGroups)
 		return
 	}
-	for _, group := range u.groups {
+	for _, group := range u.everyTickGroups {
 		prefetch.Value(group)
 	}
 }

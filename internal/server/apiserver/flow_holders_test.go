@@ -195,7 +195,10 @@ func TestTupleThatIsOpenedAgainAfterARebootKeepsItsPath(t *testing.T) {
 	restartOwnerWithoutQuorum(gateways, true)
 	opener := openRecordedStream(t, owner)
 	opener.sendCommands(client.NewOpenCommand(1, request))
-	answer := opener.receiveEvent(kindDecided) // That is no decision, so it needs no replica.
+	for _, gateway := range gateways[2:5] {
+		gateway.Start()
+	}
+	answer := opener.receiveEvent(kindDecided)
 	if path := answer.Flow.Decision.Path; !proto.Equal(path, opened.Decision.Path) || answer.RequestId != 1 {
 		t.Errorf("answer %v, expected the path %v for request 1", answer, opened.Decision.Path)
 	}
