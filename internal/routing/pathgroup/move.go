@@ -180,7 +180,7 @@ func (t *Table) commitDecision(now mesh.Time, group *Group, decision wire.GroupD
 		t.sendMembers(now, group)
 	}
 	for _, member := range group.pendingMembers {
-		member.pendingGroup.dwellEnd = group.dwellEnd
+		member.pendingGroup.dwellEnd, member.pendingGroup.hold = group.dwellEnd, group.hold
 		t.commitDecision(now, member.pendingGroup, decision, kind)
 	}
 	if group.parent == nil {

@@ -31,6 +31,15 @@ func (r *rateReadings) addReading(rate DuplexRate) {
 	r.latest, r.maxima[0] = rate, rate.Max()
 }
 
+// takeRate moves rate from the maxima of r to those of the result, for a flow that splits off.
+func (r *rateReadings) takeRate(rate units.Rate) (taken rateReadings) {
+	for index := range r.maxima {
+		r.maxima[index] = max(r.maxima[index]-rate, 0)
+	}
+	taken.maxima[0] = rate
+	return taken
+}
+
 // DuplexRate is Rate for each direction. The members' rates apply to both.
 func (g *Group) DuplexRate() DuplexRate {
 	return DuplexRate{max(g.declaredRate, g.readings.latest.Sent), max(g.declaredRate, g.readings.latest.Received)}

@@ -192,6 +192,23 @@ func TestMemberSplitsOffWithItsPathAndDwellTime(t *testing.T) {
 	f.expectPath(2, paths[2])
 }
 
+func TestSplitFlowKeepsTheHoldOfItsGroup(t *testing.T) {
+	f := newFixture(t)
+	parent := f.openFlow()
+	member := f.addMember(parent, 2)
+	optional := pathgroup.Decision{Decision: mesh.Decision{Path: paths[1], Reason: mesh.ReasonLowerCost}, Version: parent.Version, Time: f.Now, IsOptional: true}
+	if err := f.proposeMove(parent, optional); err != nil {
+		t.Fatal(err)
+	}
+	f.Run(mesh.MinDwellTime + time.Second)
+	f.expectMove(parent, mesh.ReasonSLABreach, paths[0], nil)
+	f.owner.Table.SplitMember(f.Now, member)
+	f.Run(time.Minute)
+	if child := findLastEvent(f.owner, pathgroup.EventSplit).Group; !child.IsHeld(f.Now) || !parent.IsHeld(f.Now) {
+		t.Errorf("held: child %t, parent %t, expected both after an undone move", child.IsHeld(f.Now), parent.IsHeld(f.Now))
+	}
+}
+
 func TestLateSplitDoesNotTakeAFlowBackToItsOldPath(t *testing.T) {
 	f := newFixture(t)
 	parent, delay := f.openFlow(), f.Delay

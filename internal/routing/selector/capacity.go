@@ -33,6 +33,8 @@ const (
 	minLossPacketCount = 240
 	// tcpWindowBits over the root of the loss is what one TCP connection sends in a round trip (Mathis et al., 1997).
 	tcpWindowBits = 1.22 * 8 * 1332
+	// A flow within lossLimitDivisor of that rate is limited by loss.
+	lossLimitDivisor = 3
 )
 
 // Load compares the flows on a path with its capacity, in the directions in which one group mainly sends.
@@ -99,20 +101,25 @@ func (g *Group) watchSaturation(now mesh.Time) {
 }
 
 // isAtBottleneck reports whether the rate of the flows of g is all that their path delivers, whatever the inventory states.
-func (g *Group) isAtBottleneck() bool {
-	return g.mayBeTransfers() && g.SaturationTime != 0 && g.getCurrent().SaturationTime.Sub(g.SaturationTime) >= minSaturationDuration
+func (g *Group) isAtBottleneck(now mesh.Time) bool {
+	current := g.getCurrent()
+	isSaturated := g.SaturationTime != 0 && current.SaturationTime.Sub(g.SaturationTime) >= minSaturationDuration
+	// The loss of a slow start would pass this test, but comes with a queue.
+	isLimitedByLoss := current.Estimate.Lower.LossPercent > 0 && !current.IsSaturated(now) &&
+		g.FastestRate >= computeTCPRate(current, current.Estimate.Mean.LossPercent/100)/lossLimitDivisor
+	return g.mayBeTransfers() && (isSaturated || isLimitedByLoss)
 }
 
 // needsWiderPath reports whether it is the turn of g to call planWiderPath.
 func (g *Group) needsWiderPath(now mesh.Time) bool {
 	isDue := g.IsReviewDue && (!g.IsRateMeasured || g.mayBeTransfers() && now.Sub(g.SpreadTime) >= spreadInterval) || g.isLeaving()
-	return isDue && !g.IsHeld && g.FastestRate > 0 && (IsFull(g.getCurrent(), g.PathRate) || g.isAtBottleneck())
+	return isDue && !g.IsHeld && g.FastestRate > 0 && (IsFull(g.getCurrent(), g.PathRate) || g.isAtBottleneck(now))
 }
 
 // planWiderPath moves the fastest flow of a full path to the unmetered tunnel that promises it the highest rate.
 func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 	current, minRate := p.Evaluate(group.getCurrent(), group.Policy), units.Rate(minRateGain*float64(group.FastestRate))
-	if !current.isFallback() && !group.isAtBottleneck() {
+	if !current.isFallback() && !group.isAtBottleneck(now) {
 		minRate = max(minRate, current.SpareCapacity+units.Rate(minSpareGain*float64(group.FastestRate)))
 	}
 	var widest *PathState
@@ -145,13 +152,18 @@ func (g *Group) predictRate(now mesh.Time, target *PathState) units.Rate {
 	switch {
 	case !g.IsRateMeasured:
 		return target.SpareCapacity
-	case target.IsSaturated(now), g.isAtBottleneck() && g.mayShareBottleneck(target):
+	case target.IsSaturated(now), g.isAtBottleneck(now) && g.mayShareBottleneck(target):
 		return 0
-	case target.LostCount == 0:
+	case target.LostCount <= 0 || target.PacketCount <= 0:
 		return target.SpareCapacity
 	}
-	roundTripSeconds := max(target.Estimate.Mean.LatencyMs, 1) / 1000
-	return min(target.SpareCapacity, units.Rate(tcpWindowBits/math.Sqrt(target.LostCount/target.PacketCount)/roundTripSeconds))
+	return min(target.SpareCapacity, computeTCPRate(target, target.LostCount/target.PacketCount))
+}
+
+// computeTCPRate returns what one TCP connection reaches on path at lossShare, which must be positive.
+func computeTCPRate(path *PathState, lossShare float64) units.Rate {
+	roundTripSeconds := max(path.Estimate.Mean.LatencyMs, 1) / 1000
+	return units.Rate(tcpWindowBits / math.Sqrt(lossShare) / roundTripSeconds)
 }
 
 // mayShareBottleneck reports whether target has the uplink of the present path that is likeliest to be its bottleneck.
