@@ -3,6 +3,7 @@ package conntrack
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -280,5 +281,36 @@ func TestScanReturnsEachConnectionOnceWhileTheTableGrows(t *testing.T) {
 		if count := countByKey[getKey(number)]; count != 1 {
 			t.Fatalf("connection %d was returned %d times, expected once", number, count)
 		}
+	}
+}
+
+func TestScanReturnsEachConnectionOnceWhileTheIndexShrinks(t *testing.T) {
+	const totalCount, keptInterval = 20_000, 50
+	m := newTestMesh(t, 1)
+	table := NewTable(m.Now, Options{Site: 3, Groups: m.client.Table.Directory(), Memory: new(mesh.HeapMemory), Capacity: minCapacity})
+	for number := range totalCount {
+		key := NewKey(mesh.DefaultSegment, newNumberedTuple(2, number))
+		if key.Protocol = uint8(policy.ProtocolUDP); number%keptInterval == 0 {
+			key.Protocol = uint8(policy.ProtocolTCP)
+		}
+		table.ImportConnection(m.Now, key, mesh.InitiatorLocal, 4)
+	}
+	infos, _ := table.ScanConnections(0, nil)
+	index := len(infos) / 2
+	for infos[index].Cursor == infos[index-1].Cursor {
+		index++
+	}
+	for second := range idleTimeout + 2 {
+		table.Expire(m.Now.Add(time.Duration(second) * time.Second))
+	}
+	cursor := infos[index].Cursor
+	for infos = infos[:index]; cursor != 0; {
+		infos, cursor = table.ScanConnections(cursor, infos)
+	}
+	infos = slices.DeleteFunc(infos, func(info Info) bool { return info.Key.Protocol != uint8(policy.ProtocolTCP) })
+	isOrdered := slices.IsSortedFunc(infos, func(a, b Info) int { return a.Cursor - b.Cursor })
+	if len(infos) != totalCount/keptInterval || !isOrdered || len(table.shards[0].chains) > 256 {
+		t.Errorf("%d connections, ordered: %t, with %d chains in a shard; expected %d in order, with at most 256",
+			len(infos), isOrdered, len(table.shards[0].chains), totalCount/keptInterval)
 	}
 }

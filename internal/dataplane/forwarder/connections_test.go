@@ -134,10 +134,12 @@ func TestConnectionOutlastsAnySilence(t *testing.T) {
 	m.denyClient(m.client, m.server)
 	m.server.openConnection(m.client, serverTuple.Reverse())
 	for _, s := range []*testSite{m.client, m.server} {
-		for now := m.Now; now < m.Now.Add(30*24*time.Hour); now = now.Add(5 * time.Second) {
+		for now := m.Now; now < m.Now.Add(3*time.Hour); now = now.Add(5 * time.Second) { // A longer step would count as a pause.
 			s.Connections().Expire(now)
 		}
 	}
+	m.Now = m.Now.Add(30 * 24 * time.Hour)
+	m.restartSites(m.client, m.server)
 	m.advanceTime(2 * idleTimeout)
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
 }

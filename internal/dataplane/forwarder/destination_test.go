@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestPacketsFollowAnAddressThatAnEditMoves(t *testing.T) {
@@ -129,18 +130,42 @@ func TestIdleConnectionLeavesTheUnhealthyMasterOfAPair(t *testing.T) {
 		m := newTestMesh(t)
 		m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
 		m.openFromService(serviceTuple)
-		m.advanceTime(10 * time.Second)
-		m.client.markUnhealthy(1)
-		m.advanceTime(30 * time.Second)
-		for range 3 {
-			m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))
-			m.client.waitForRelease()
-			m.advanceTime(time.Second)
-		}
-		if site := m.client.findRoute(serviceTuple).Site(); site != 2 {
-			t.Errorf("with a failover_delay of %s the connection leads to site %d, expected the backup", failoverDelay, site)
+		if err := m.checkDepartureFromMaster(); err != nil {
+			t.Error(err)
 		}
 	}
+}
+
+// Until the core has reviewed the master, a connection counts as one that it has opened while unhealthy.
+func TestConnectionThatWasIdleFromItsStartLeavesTheUnhealthyMasterOfAPair(t *testing.T) {
+	checkSite := func(failoverDelay string) error {
+		m := newTestMesh(t)
+		m.addSite(2)
+		m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
+		m.preferSite2()
+		m.hub.openConnection(m.client, serviceTuple.Reverse())
+		return m.checkDepartureFromMaster()
+	}
+	if err := checkSite("100ms"); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, 635, checkSite("3s"))
+}
+
+// checkDepartureFromMaster returns an error if the client's idle connection stays at site 1 after that has become unhealthy.
+func (m *testMesh) checkDepartureFromMaster() error {
+	m.advanceTime(10 * time.Second)
+	m.client.markUnhealthy(1)
+	m.advanceTime(30 * time.Second)
+	for range 3 {
+		m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))
+		m.client.waitForRelease()
+		m.advanceTime(time.Second)
+	}
+	if site := m.client.findRoute(serviceTuple).Site(); site != 2 {
+		return fmt.Errorf("with a failover_delay of %v the connection leads to site %d, expected the backup", m.Config.Service(1).FailoverDelay, site)
+	}
+	return nil
 }
 
 func TestIdleConnectionFromAServiceReturnsToItsSite(t *testing.T) {
