@@ -47,7 +47,8 @@ func (s *FleetService) GetSiteHistory(ctx context.Context, request *pathmeshv1.G
 		return nil, fmt.Errorf("site %s sent a malformed history: %w", request.Site, err)
 	}
 	if response.Period == nil {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the site cannot read its history of that period; its disk or its clock may be wrong"))
+		return nil, connect.NewError(connect.CodeUnavailable,
+			errors.New("the site cannot read its history of that period; its disk or its clock may be wrong"))
 	}
 	return response, nil
 }

@@ -26,7 +26,8 @@ func (f *fakeSource) GetHistory(_ context.Context, request *pathmeshv1.GetHistor
 		}
 		tuple := &pathmeshv1.FiveTuple{Protocol: "udp", Source: source, Destination: "10.2.0.9:5004"}
 		history.Moves = append(history.Moves, &pathmeshv1.RecordedMove{
-			Time: request.EndTime, Tuple: tuple, Policy: markupName, Reason: "path_failed", From: from, FromSample: &pathmeshv1.QualitySample{Down: true}, To: to,
+			Time: request.EndTime, Tuple: tuple, Policy: markupName, Reason: "path_failed",
+			From: from, FromSample: &pathmeshv1.QualitySample{Down: true}, To: to,
 		})
 		stay := &pathmeshv1.Stay{Tuple: tuple, Path: from, Period: period}
 		if source == "10.1.0.6:5004" {
