@@ -139,7 +139,7 @@ func TestConnectionOutlastsAnySilence(t *testing.T) {
 		}
 	}
 	m.Now = m.Now.Add(30 * 24 * time.Hour)
-	m.restartSites(m.client, m.server)
+	m.restartSites(m.hub, m.client, m.server)
 	m.advanceTime(2 * idleTimeout)
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
 }
