@@ -128,10 +128,11 @@ type segmentPlan struct {
 // up, because an old version could allow a shared service that a newer one does not.
 type segmentPlanner struct {
 	segmentPlan
-	config   *config.Config
-	site     mesh.SiteID
-	host     *hostState
-	segments []*segmentState // in ID order
+	config          *config.Config
+	site            mesh.SiteID
+	host            *hostState
+	segments        []*segmentState // in ID order
+	announcingSites []*config.Site
 }
 
 // newSegmentPlanner accepts a nil input.config. importedRoutes holds the routes of Options.ImportTables by segment name.
@@ -199,6 +200,7 @@ func (p *segmentPlanner) buildPlan(guard *Guard) segmentPlan {
 	if !p.hasSegments() {
 		return segmentPlan{}
 	}
+	p.announcingSites = slices.DeleteFunc(slices.Collect(p.config.InstalledSites()), func(site *config.Site) bool { return !site.MayAnnounce() })
 	p.assignAddresses()
 	p.addExports()
 	for _, segment := range p.segments {

@@ -166,10 +166,7 @@ func (p *segmentPlanner) addSharedServiceRoutes(segment *segmentState, table tab
 // listAnnounceablePrefixes returns the ranges, within a route of the segment's LANs, in which only other sites may announce routes.
 func (p *segmentPlanner) listAnnounceablePrefixes(segment *segmentState) (announceable []netip.Prefix) {
 	local := p.config.Site(p.site)
-	if len(segment.lans.bestRoutes) == 0 {
-		return nil
-	}
-	for site := range p.config.InstalledSites() {
+	for _, site := range p.announcingSites {
 		for _, prefix := range site.GetPermittedPrefixes(segment.ID) {
 			if _, isRouted := segment.lans.lookupRoute(prefix); isRouted && !local.PermitsSegmentRoute(segment.ID, prefix) {
 				announceable = append(announceable, prefix)
