@@ -39,13 +39,15 @@ type faultRun struct {
 	random       *rand.Rand
 	victims      []*testSite
 	destinations []netip.Addr
-	capture      *cleartextCapture
-	sendMutex    sync.Mutex // holding it pauses the packets
-	isStopped    map[*testSite]bool
-	repairs      []repair // for the faults in effect, oldest first
-	edits        []*process
-	stepIndex    int
-	log          []string
+	// cleartextPrefix is that of a cleartext route, whose packets the capture ignores. It may be invalid.
+	cleartextPrefix netip.Prefix
+	capture         *cleartextCapture
+	sendMutex       sync.Mutex // holding it pauses the packets
+	isStopped       map[*testSite]bool
+	repairs         []repair // for the faults in effect, oldest first
+	edits           []*process
+	stepIndex       int
+	log             []string
 }
 
 type repair struct {
@@ -57,15 +59,22 @@ func TestNoCleartextUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{hasIPv6Underlay: *cleartextSeed%2 == 0})
 	m.startDaemons()
-	r := &faultRun{
+	r := newFaultRun(m)
+	r.runFaults(r.listFaults(), *cleartextStepCount)
+}
+
+func newFaultRun(m *testMesh) *faultRun {
+	return &faultRun{
 		testMesh: m, random: rand.New(rand.NewPCG(*cleartextSeed, 0)), victims: []*testSite{m.sites[1], m.server, m.client},
 		capture: startCleartextCapture(m.underlay), isStopped: map[*testSite]bool{},
 	}
+}
+
+func (r *faultRun) runFaults(faults []func(*testSite), stepCount int) {
 	r.startSenders()
 	r.checkCaptureWorks()
-	faults := r.listFaults()
 	// Each round has every kind once, so that a short run omits none.
-	for r.stepIndex = range *cleartextStepCount {
+	for r.stepIndex = range stepCount {
 		if r.stepIndex%len(faults) == 0 {
 			r.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 		}
@@ -75,11 +84,11 @@ func TestNoCleartextUnderRandomFaults(t *testing.T) {
 	}
 	r.repairAll()
 	// A mesh that had stopped forwarding would have passed trivially.
-	m.waitForPing(m.client.host, serverIPv4)
-	m.waitForPing(m.client.host, serverIPv6)
+	r.waitForPing(r.client.host, serverIPv4)
+	r.waitForPing(r.client.host, serverIPv6)
 	r.checkNoSecrets()
 	r.checkCaptureWorks()
-	t.Logf("steps:\n%s", strings.Join(r.log, "\n"))
+	r.tb.Logf("steps:\n%s", strings.Join(r.log, "\n"))
 }
 
 func (r *faultRun) startSenders() {
@@ -87,7 +96,7 @@ func (r *faultRun) startSenders() {
 	for _, site := range r.victims {
 		assigned = append(assigned, listHostAddresses(int(site.id), 2)...)
 	}
-	r.destinations = append(slices.Clone(assigned), netip.MustParseAddr(serviceIPv4))
+	r.destinations = slices.Concat(assigned, []netip.Addr{netip.MustParseAddr(serviceIPv4)}, r.destinations)
 	for index := range sparePrefixCount {
 		r.destinations = append(r.destinations, listHostAddresses(getSpareID(index), 2)...)
 	}
@@ -136,6 +145,9 @@ func (r *faultRun) checkCaptureWorks() {
 func (r *faultRun) checkNoSecrets() []markedPacket {
 	r.tb.Helper()
 	secrets, controls := r.capture.takePackets()
+	secrets = slices.DeleteFunc(secrets, func(packet markedPacket) bool {
+		return packet.protocol != syscall.IPPROTO_ICMP && r.cleartextPrefix.Contains(packet.destination)
+	})
 	if secrets = slices.DeleteFunc(secrets, isErrorForHubUplink); len(secrets) > 0 {
 		r.tb.Fatalf("seed %d: cleartext reached the underlay: %q\nafter these steps:\n%s", *cleartextSeed, secrets, strings.Join(r.log, "\n"))
 	}

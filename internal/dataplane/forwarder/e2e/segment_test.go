@@ -283,6 +283,7 @@ func (m segmentMesh) listSegmentFaults(site *testSite, segment string) []func() 
 		stopGateway(os.Kill, "true"),
 		stopGateway(syscall.SIGTERM, fmt.Sprintf("%q guard install --config %q", m.program, m.writeSettings(site))),
 		stopGateway(os.Kill, fmt.Sprintf("rm -r %[1]q/data %[1]q/run", site.directory)),
+		stopGateway(os.Kill, deleteRoutingLayer),
 		runScript("nft flush ruleset"),
 		runScript("ip link delete dev pmseg1 || true"),
 		runScript("ip rule add priority 1 iif " + segment + " lookup main; sleep 0.5; ip rule delete priority 1"),
