@@ -134,7 +134,7 @@ func (c *pathCounters) readCounters() mesh.DataCounters {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	counters := c.inbound
-	counters.StandingTransit = c.getStandingTransitLocked()
+	counters.StandingTransit, counters.ArrivalTime = c.getStandingTransitLocked(), c.deliveryTime
 	for _, class := range c.classes {
 		counters.Sent += uint32(class.numberings[mesh.Routine].sentCount.Load() + class.numberings[mesh.Urgent].sentCount.Load())
 	}

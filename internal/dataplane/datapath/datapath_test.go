@@ -148,6 +148,7 @@ func TestDelayIsSampledEndToEndOncePerMillisecond(t *testing.T) {
 		const expectedDelaySum = (69_000 + 3*clockOffset/time.Microsecond) % (1 << 32)
 		expected := mesh.DataCounters{
 			Received: 4, Expected: 4, DelayCount: 3, DelaySum: uint32(expectedDelaySum), JitterSum: 12_000,
+			ArrivalTime:     m.clocks[target],
 			LatestTransit:   uint32((22_000 + clockOffset/time.Microsecond) % (1 << 32)),
 			StandingTransit: uint32((20_000 + clockOffset/time.Microsecond) % (1 << 32)),
 		}

@@ -53,6 +53,7 @@ func (w *egress) freeMemory() {
 func (f *Forwarder) runEgress(input *lan, queue DeviceQueue) {
 	worker := f.newEgress(input)
 	defer worker.freeMemory()
+	defer worker.run.releaseHistory()
 	var yielder yielder
 	defer yielder.close()
 	for worker.readFrames(queue) == nil {

@@ -8,6 +8,7 @@
 //	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit, many through senderpool.go
 //	hold.go     one goroutine:  send the packets that waited for a placement or a query
 //	segment.go  one goroutine:  open and close the devices of the segments
+//	standby.go  one goroutine:  send the packets of a silence again
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
 //	discovery.go one goroutine: send the probes that find each path's MTU
 //	validation.go one goroutine: send the queries that validate each path's DSCPs and ECN
@@ -79,6 +80,7 @@ type Forwarder struct {
 	events       flowEvents
 	refusals     refusalReporter
 	copies       copyStates
+	standbys     standbyState
 	counters     counters
 	settings     liveSettings
 	kernelDrops  kernelDrops
@@ -110,6 +112,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
+	f.standbys.signal = make(chan struct{}, 1)
 	f.held.initialize()
 	f.segments.initialize()
 	f.refusals.totalLimiter, f.events.queued = rate.NewLimiter(totalErrorRate, totalErrorRate), make(chan flow.Event, maxQueuedEventCount)
@@ -124,7 +127,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	for _, queue := range options.Device.Queues() {
 		f.workers.Go(func() { f.runEgress(&f.defaultLAN, queue) })
 	}
-	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runSegments} {
+	for _, run := range []func(context.Context){f.runRelease, f.runResends, f.runPadding, f.runDiscovery, f.runValidation, f.runSegments} {
 		f.workers.Go(func() { run(ctx) })
 	}
 	return f, ctx

@@ -14,6 +14,8 @@ type packetRun struct {
 	output  *transmitter
 	packets []labeledPayload
 	buffer  []byte // holds the payloads of local packets, with their headers
+
+	standby *standbyRun // nil until protectPacket needs it
 }
 
 type labeledPayload struct {
@@ -55,6 +57,9 @@ func (r *packetRun) schedulePayloads() {
 func (r *packetRun) flush() {
 	r.schedulePayloads()
 	r.output.flush()
+	if r.standby != nil {
+		r.standby.copies.flush()
+	}
 }
 
 // admitPrefix returns how many of packets, which have one route, the caller must send at once. They fill about one message at most.

@@ -46,6 +46,8 @@ type flowState struct {
 	// hostID and flowID identify the units of fairness.
 	hostID, flowID uint64
 	priority       uint8
+	policy         policy.ID
+	time           mesh.Time // when the packet was tracked
 }
 
 // trackOutbound judges a packet from the LAN, and does all that its result asks for but hold or send it. It sets state with VerdictForward.
@@ -59,11 +61,12 @@ func (f *Forwarder) trackOutbound(packet *conntrack.Packet, state *flowState) co
 	}
 	state.key, state.route, state.priority = result.Key, result.Route, getPriority(packet.Routes, result.Policy)
 	state.hostID, state.flowID = hashHost(packet.Segment, result.Key.LocalAddress), hashKey(&result.Key)
+	state.policy, state.time = result.Policy, packet.Time
 	return result
 }
 
-// sendFlowPacket schedules a complete IP packet on the primary path of its group, and a copy on the second if its rate allows one.
-// It does not retain packet.
+// sendFlowPacket schedules a complete IP packet on the primary path of its group, and a copy on the second if its rate allows one,
+// or on a standby. It does not retain packet.
 func (r *packetRun) sendFlowPacket(state *flowState, packet []byte) {
 	f, paths := r.output.forwarder, &state.route.Paths
 	route := datapath.Route{Path: paths.Primary, Priority: state.priority}
@@ -73,6 +76,8 @@ func (r *packetRun) sendFlowPacket(state *flowState, packet []byte) {
 		// A peer that restarts while one of the two is queued has forgotten that it delivered the other.
 		sequence, peerBootNonce := f.options.Codec.TakeSequence(paths.Primary.Site)
 		state.header.HasSequence, state.header.Sequence, route.PeerBootNonce = true, uint32(sequence), peerBootNonce
+	} else if !paths.Second.IsActive() && f.standbys.isEnabled.Load() {
+		route.PeerBootNonce = r.protectPacket(state, packet)
 	}
 	r.addPacket(route, state, packet)
 	if hasCopy {
