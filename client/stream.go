@@ -60,6 +60,8 @@ type StreamOptions struct {
 	// SupportsSecondPath declares that the site's data plane sends copies on
 	// Decision.SecondPath, and delivers only the first of a packet and its copy.
 	SupportsSecondPath bool
+	// SupportsStandby declares that the data plane obeys the Standbys of each response. It needs SupportsSecondPath, and reports of counters.
+	SupportsStandby bool
 }
 
 // OpenFlowStreamWithOptions starts a stream that lasts until Close is called or ctx ends.
@@ -69,7 +71,7 @@ func (c *Client) OpenFlowStreamWithOptions(ctx context.Context, options StreamOp
 	var unread *pathmeshv1.StreamFlowsResponse
 	if err == nil {
 		err = stream.Send(&pathmeshv1.StreamFlowsRequest{
-			IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath,
+			IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath, SupportsStandby: options.SupportsStandby,
 		})
 		if errors.Is(err, io.EOF) {
 			unread, err = stream.Receive() // Receive returns the cause of a failed Send.

@@ -119,6 +119,8 @@ func formatCandidate(candidate *pathmeshv1.Candidate) []string {
 		note = appendQualifier("current", candidate.Exclusion, candidate.Exclusion != "")
 	} else if candidate.Second {
 		note = appendQualifier("second", candidate.Exclusion, candidate.Exclusion != "")
+	} else if candidate.Standby {
+		note = appendQualifier("standby", candidate.Exclusion, candidate.Exclusion != "")
 	}
 	return append(formatPathStatus(candidate.Status), verdict, cost, note)
 }

@@ -1422,9 +1422,11 @@ type PathCounters struct {
 	LatestTransitUs uint32 `protobuf:"varint,8,opt,name=latest_transit_us,json=latestTransitUs,proto3" json:"latest_transit_us,omitempty"`
 	// Optional: the bytes sent, with headers, by priority. At most 8 elements, which do not wrap. Without
 	// them, rate limits start from the declared rates of the flows, and take longer to find a link's rate.
-	SentBytes     []uint64 `protobuf:"varint,9,rep,packed,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentBytes []uint64 `protobuf:"varint,9,rep,packed,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// Optional: CLOCK_BOOTTIME when the latest packet arrived. Without it, a silence shows one report later.
+	ArrivalBoottimeNs int64 `protobuf:"varint,10,opt,name=arrival_boottime_ns,json=arrivalBoottimeNs,proto3" json:"arrival_boottime_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PathCounters) Reset() {
@@ -1518,6 +1520,13 @@ func (x *PathCounters) GetSentBytes() []uint64 {
 		return x.SentBytes
 	}
 	return nil
+}
+
+func (x *PathCounters) GetArrivalBoottimeNs() int64 {
+	if x != nil {
+		return x.ArrivalBoottimeNs
+	}
+	return 0
 }
 
 // Asks the data plane for full-size packets that the remote site counts and discards.
@@ -1630,6 +1639,125 @@ func (x *PathRateLimits) GetLimitsBps() []uint64 {
 	return nil
 }
 
+// The standbys of a suspect path. They replace its previous ones, and hold until its next message or the end of the stream.
+// They apply to the flows whose first path it is and that send no copies on a second path, whichever end owns them.
+type PathStandbys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  *Path                  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// No policy has more than one. Empty when the copies end.
+	Standbys      []*Standby `protobuf:"bytes,2,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathStandbys) Reset() {
+	*x = PathStandbys{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathStandbys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathStandbys) ProtoMessage() {}
+
+func (x *PathStandbys) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathStandbys.ProtoReflect.Descriptor instead.
+func (*PathStandbys) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PathStandbys) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathStandbys) GetStandbys() []*Standby {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+// A tunnel that carries a copy of each packet that some flows send. The original still takes the flow's own path.
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  *Path                  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The policies whose flows are copied, in ascending order.
+	PolicyIds []uint32 `protobuf:"varint,2,rep,packed,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
+	// Unless it is 0: a flow that did not have this standby before should also send on it, once, the packets
+	// that it has sent since this reading of CLOCK_BOOTTIME. A data plane that retains none may ignore it.
+	ResendBoottimeNs int64 `protobuf:"varint,3,opt,name=resend_boottime_ns,json=resendBoottimeNs,proto3" json:"resend_boottime_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Standby) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Standby) GetPolicyIds() []uint32 {
+	if x != nil {
+		return x.PolicyIds
+	}
+	return nil
+}
+
+func (x *Standby) GetResendBoottimeNs() int64 {
+	if x != nil {
+		return x.ResendBoottimeNs
+	}
+	return 0
+}
+
 type StreamFlowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4096.
@@ -1640,13 +1768,16 @@ type StreamFlowsRequest struct {
 	// path and delivers only the first to arrive. The flows that the stream opens from then on may
 	// get a second path, and so may all inbound flows. Set it in the first request.
 	SupportsSecondPath bool `protobuf:"varint,3,opt,name=supports_second_path,json=supportsSecondPath,proto3" json:"supports_second_path,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Declares, until the stream ends, that the data plane obeys PathStandbys. It takes
+	// effect together with supports_second_path, while this stream reports the counters.
+	SupportsStandby bool `protobuf:"varint,4,opt,name=supports_standby,json=supportsStandby,proto3" json:"supports_standby,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamFlowsRequest) Reset() {
 	*x = StreamFlowsRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1789,7 @@ func (x *StreamFlowsRequest) String() string {
 func (*StreamFlowsRequest) ProtoMessage() {}
 
 func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1802,7 @@ func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamFlowsRequest) GetCommands() []*FlowCommand {
@@ -1695,6 +1826,13 @@ func (x *StreamFlowsRequest) GetSupportsSecondPath() bool {
 	return false
 }
 
+func (x *StreamFlowsRequest) GetSupportsStandby() bool {
+	if x != nil {
+		return x.SupportsStandby
+	}
+	return false
+}
+
 // The first response is sent once the subscription is active, and may be empty.
 type StreamFlowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1707,14 +1845,16 @@ type StreamFlowsResponse struct {
 	// Only for the stream that reports counters.
 	Padding []*PaddingRequest `protobuf:"bytes,4,rep,name=padding,proto3" json:"padding,omitempty"`
 	// Only for the stream that reports counters, in the order in which they took effect.
-	RateLimits    []*PathRateLimits `protobuf:"bytes,5,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
+	RateLimits []*PathRateLimits `protobuf:"bytes,5,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
+	// Likewise, and only with supports_standby.
+	Standbys      []*PathStandbys `protobuf:"bytes,6,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamFlowsResponse) Reset() {
 	*x = StreamFlowsResponse{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1866,7 @@ func (x *StreamFlowsResponse) String() string {
 func (*StreamFlowsResponse) ProtoMessage() {}
 
 func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1879,7 @@ func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamFlowsResponse) GetEvents() []*FlowEvent {
@@ -1777,6 +1917,13 @@ func (x *StreamFlowsResponse) GetRateLimits() []*PathRateLimits {
 	return nil
 }
 
+func (x *StreamFlowsResponse) GetStandbys() []*PathStandbys {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
 // A command failed and changed nothing. The stream continues.
 type FlowCommandError struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1790,7 +1937,7 @@ type FlowCommandError struct {
 
 func (x *FlowCommandError) Reset() {
 	*x = FlowCommandError{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1949,7 @@ func (x *FlowCommandError) String() string {
 func (*FlowCommandError) ProtoMessage() {}
 
 func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1962,7 @@ func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCommandError.ProtoReflect.Descriptor instead.
 func (*FlowCommandError) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FlowCommandError) GetRequestId() uint64 {
@@ -1852,7 +1999,7 @@ type AppliedVersion struct {
 
 func (x *AppliedVersion) Reset() {
 	*x = AppliedVersion{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2011,7 @@ func (x *AppliedVersion) String() string {
 func (*AppliedVersion) ProtoMessage() {}
 
 func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2024,7 @@ func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedVersion.ProtoReflect.Descriptor instead.
 func (*AppliedVersion) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AppliedVersion) GetVersion() uint64 {
@@ -2004,7 +2151,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\vboottime_ns\x18\x01 \x01(\x03R\n" +
 	"boottimeNs\x12/\n" +
 	"\x05paths\x18\x02 \x03(\v2\x19.pathmesh.v1.PathCountersR\x05paths\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xb3\x02\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xe3\x02\n" +
 	"\fPathCounters\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\rR\x04sent\x12\x1a\n" +
@@ -2017,25 +2164,37 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\rjitter_sum_us\x18\a \x01(\rR\vjitterSumUs\x12*\n" +
 	"\x11latest_transit_us\x18\b \x01(\rR\x0flatestTransitUs\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\t \x03(\x04R\tsentBytes\"Z\n" +
+	"sent_bytes\x18\t \x03(\x04R\tsentBytes\x12.\n" +
+	"\x13arrival_boottime_ns\x18\n" +
+	" \x01(\x03R\x11arrivalBoottimeNs\"Z\n" +
 	"\x0ePaddingRequest\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\"V\n" +
 	"\x0ePathRateLimits\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x1d\n" +
 	"\n" +
-	"limits_bps\x18\x02 \x03(\x04R\tlimitsBps\"\xa7\x01\n" +
+	"limits_bps\x18\x02 \x03(\x04R\tlimitsBps\"g\n" +
+	"\fPathStandbys\x12%\n" +
+	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x120\n" +
+	"\bstandbys\x18\x02 \x03(\v2\x14.pathmesh.v1.StandbyR\bstandbys\"}\n" +
+	"\aStandby\x12%\n" +
+	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x1d\n" +
+	"\n" +
+	"policy_ids\x18\x02 \x03(\rR\tpolicyIds\x12,\n" +
+	"\x12resend_boottime_ns\x18\x03 \x01(\x03R\x10resendBoottimeNs\"\xd2\x01\n" +
 	"\x12StreamFlowsRequest\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.pathmesh.v1.FlowCommandR\bcommands\x12)\n" +
 	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\x120\n" +
-	"\x14supports_second_path\x18\x03 \x01(\bR\x12supportsSecondPath\"\xaa\x02\n" +
+	"\x14supports_second_path\x18\x03 \x01(\bR\x12supportsSecondPath\x12)\n" +
+	"\x10supports_standby\x18\x04 \x01(\bR\x0fsupportsStandby\"\xe1\x02\n" +
 	"\x13StreamFlowsResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\x125\n" +
 	"\x06errors\x18\x02 \x03(\v2\x1d.pathmesh.v1.FlowCommandErrorR\x06errors\x127\n" +
 	"\bversions\x18\x03 \x03(\v2\x1b.pathmesh.v1.AppliedVersionR\bversions\x125\n" +
 	"\apadding\x18\x04 \x03(\v2\x1b.pathmesh.v1.PaddingRequestR\apadding\x12<\n" +
 	"\vrate_limits\x18\x05 \x03(\v2\x1b.pathmesh.v1.PathRateLimitsR\n" +
-	"rateLimits\"_\n" +
+	"rateLimits\x125\n" +
+	"\bstandbys\x18\x06 \x03(\v2\x19.pathmesh.v1.PathStandbysR\bstandbys\"_\n" +
 	"\x10FlowCommandError\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2079,7 +2238,7 @@ func file_pathmesh_v1_flow_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_flow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(FlowEventKind)(0),            // 0: pathmesh.v1.FlowEventKind
 	(*FiveTuple)(nil),             // 1: pathmesh.v1.FiveTuple
@@ -2103,12 +2262,14 @@ var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(*PathCounters)(nil),          // 19: pathmesh.v1.PathCounters
 	(*PaddingRequest)(nil),        // 20: pathmesh.v1.PaddingRequest
 	(*PathRateLimits)(nil),        // 21: pathmesh.v1.PathRateLimits
-	(*StreamFlowsRequest)(nil),    // 22: pathmesh.v1.StreamFlowsRequest
-	(*StreamFlowsResponse)(nil),   // 23: pathmesh.v1.StreamFlowsResponse
-	(*FlowCommandError)(nil),      // 24: pathmesh.v1.FlowCommandError
-	(*AppliedVersion)(nil),        // 25: pathmesh.v1.AppliedVersion
-	(*CopyCounters)(nil),          // 26: pathmesh.v1.CopyCounters
-	(*Path)(nil),                  // 27: pathmesh.v1.Path
+	(*PathStandbys)(nil),          // 22: pathmesh.v1.PathStandbys
+	(*Standby)(nil),               // 23: pathmesh.v1.Standby
+	(*StreamFlowsRequest)(nil),    // 24: pathmesh.v1.StreamFlowsRequest
+	(*StreamFlowsResponse)(nil),   // 25: pathmesh.v1.StreamFlowsResponse
+	(*FlowCommandError)(nil),      // 26: pathmesh.v1.FlowCommandError
+	(*AppliedVersion)(nil),        // 27: pathmesh.v1.AppliedVersion
+	(*CopyCounters)(nil),          // 28: pathmesh.v1.CopyCounters
+	(*Path)(nil),                  // 29: pathmesh.v1.Path
 }
 var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	1,  // 0: pathmesh.v1.OpenFlowRequest.tuple:type_name -> pathmesh.v1.FiveTuple
@@ -2116,13 +2277,13 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	8,  // 2: pathmesh.v1.SetFlowRateResponse.flow:type_name -> pathmesh.v1.Flow
 	1,  // 3: pathmesh.v1.Flow.tuple:type_name -> pathmesh.v1.FiveTuple
 	9,  // 4: pathmesh.v1.Flow.decision:type_name -> pathmesh.v1.Decision
-	26, // 5: pathmesh.v1.Flow.copies:type_name -> pathmesh.v1.CopyCounters
-	27, // 6: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
-	27, // 7: pathmesh.v1.Decision.second_path:type_name -> pathmesh.v1.Path
+	28, // 5: pathmesh.v1.Flow.copies:type_name -> pathmesh.v1.CopyCounters
+	29, // 6: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
+	29, // 7: pathmesh.v1.Decision.second_path:type_name -> pathmesh.v1.Path
 	0,  // 8: pathmesh.v1.FlowEvent.kind:type_name -> pathmesh.v1.FlowEventKind
 	8,  // 9: pathmesh.v1.FlowEvent.flow:type_name -> pathmesh.v1.Flow
-	27, // 10: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
-	27, // 11: pathmesh.v1.FlowEvent.previous_second_path:type_name -> pathmesh.v1.Path
+	29, // 10: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
+	29, // 11: pathmesh.v1.FlowEvent.previous_second_path:type_name -> pathmesh.v1.Path
 	8,  // 12: pathmesh.v1.ListFlowsResponse.flows:type_name -> pathmesh.v1.Flow
 	10, // 13: pathmesh.v1.WatchFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
 	2,  // 14: pathmesh.v1.FlowCommand.open:type_name -> pathmesh.v1.OpenFlowRequest
@@ -2131,34 +2292,38 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	18, // 17: pathmesh.v1.FlowCommand.report_counters:type_name -> pathmesh.v1.ReportCountersRequest
 	16, // 18: pathmesh.v1.FlowCommand.report_copies:type_name -> pathmesh.v1.ReportCopiesRequest
 	17, // 19: pathmesh.v1.ReportCopiesRequest.flows:type_name -> pathmesh.v1.FlowCopies
-	26, // 20: pathmesh.v1.FlowCopies.increments:type_name -> pathmesh.v1.CopyCounters
+	28, // 20: pathmesh.v1.FlowCopies.increments:type_name -> pathmesh.v1.CopyCounters
 	19, // 21: pathmesh.v1.ReportCountersRequest.paths:type_name -> pathmesh.v1.PathCounters
-	27, // 22: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
-	27, // 23: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
-	27, // 24: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
-	15, // 25: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
-	10, // 26: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
-	24, // 27: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
-	25, // 28: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
-	20, // 29: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
-	21, // 30: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
-	2,  // 31: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
-	4,  // 32: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
-	6,  // 33: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
-	11, // 34: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
-	13, // 35: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
-	22, // 36: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
-	3,  // 37: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
-	5,  // 38: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
-	7,  // 39: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
-	12, // 40: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
-	14, // 41: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
-	23, // 42: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
-	37, // [37:43] is the sub-list for method output_type
-	31, // [31:37] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 22: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
+	29, // 23: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
+	29, // 24: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
+	29, // 25: pathmesh.v1.PathStandbys.path:type_name -> pathmesh.v1.Path
+	23, // 26: pathmesh.v1.PathStandbys.standbys:type_name -> pathmesh.v1.Standby
+	29, // 27: pathmesh.v1.Standby.path:type_name -> pathmesh.v1.Path
+	15, // 28: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
+	10, // 29: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
+	26, // 30: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
+	27, // 31: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
+	20, // 32: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
+	21, // 33: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
+	22, // 34: pathmesh.v1.StreamFlowsResponse.standbys:type_name -> pathmesh.v1.PathStandbys
+	2,  // 35: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
+	4,  // 36: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
+	6,  // 37: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
+	11, // 38: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
+	13, // 39: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
+	24, // 40: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
+	3,  // 41: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
+	5,  // 42: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
+	7,  // 43: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
+	12, // 44: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
+	14, // 45: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
+	25, // 46: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
+	41, // [41:47] is the sub-list for method output_type
+	35, // [35:41] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_flow_proto_init() }
@@ -2180,7 +2345,7 @@ func file_pathmesh_v1_flow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_flow_proto_rawDesc), len(file_pathmesh_v1_flow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

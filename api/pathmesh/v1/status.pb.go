@@ -1721,7 +1721,9 @@ type Candidate struct {
 	// The live flow uses this path.
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	// This is the live flow's second path.
-	Second        bool `protobuf:"varint,6,opt,name=second,proto3" json:"second,omitempty"`
+	Second bool `protobuf:"varint,6,opt,name=second,proto3" json:"second,omitempty"`
+	// The live flow's path is suspect, and this one carries copies of its packets.
+	Standby       bool `protobuf:"varint,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1794,6 +1796,13 @@ func (x *Candidate) GetCurrent() bool {
 func (x *Candidate) GetSecond() bool {
 	if x != nil {
 		return x.Second
+	}
+	return false
+}
+
+func (x *Candidate) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -2716,14 +2725,15 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x05route\x18\x0e \x01(\v2\x12.pathmesh.v1.RouteR\x05routeB\x13\n" +
 	"\x11_latency_limit_msB\x12\n" +
 	"\x10_jitter_limit_msB\x15\n" +
-	"\x13_loss_limit_percent\"\xd1\x01\n" +
+	"\x13_loss_limit_percent\"\xeb\x01\n" +
 	"\tCandidate\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.pathmesh.v1.PathStatusR\x06status\x12\x1c\n" +
 	"\texclusion\x18\x02 \x01(\tR\texclusion\x12!\n" +
 	"\fsla_breaches\x18\x03 \x03(\tR\vslaBreaches\x12\x17\n" +
 	"\x04cost\x18\x04 \x01(\x01H\x00R\x04cost\x88\x01\x01\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
-	"\x06second\x18\x06 \x01(\bR\x06secondB\a\n" +
+	"\x06second\x18\x06 \x01(\bR\x06second\x12\x18\n" +
+	"\astandby\x18\a \x01(\bR\astandbyB\a\n" +
 	"\x05_cost\"j\n" +
 	"\x11ListEventsRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x12\n" +

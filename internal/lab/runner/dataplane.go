@@ -179,6 +179,22 @@ func (d *modelledDataPlane) setRateLimitsLocked(s *site, message *pathmeshv1.Pat
 	})
 }
 
+// setStandbysLocked obeys a gateway's standbys. It ignores a path to a site that an operator added.
+func (d *modelledDataPlane) setStandbysLocked(s *site, message *pathmeshv1.PathStandbys) {
+	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+		c, path := d.cluster, decodePath(message.Path)
+		var standbys []mesh.Standby
+		for _, standby := range message.Standbys {
+			if tunnel := decodePath(standby.Path); hasPath(c.scenario.Topology, s.spec.ID, tunnel) {
+				standbys = append(standbys, mesh.Standby{Path: tunnel, Policies: standby.PolicyIds, ResendTime: mesh.Time(standby.ResendBoottimeNs)})
+			}
+		}
+		if hasPath(c.scenario.Topology, s.spec.ID, path) {
+			c.links.addLoad(loadUpdate{controlBytes: plane.SetStandbys(c.Now(), clock.Read(), path, standbys)})
+		}
+	})
+}
+
 // start begins the steps, which continue until the cluster stops. The run time must have its origin.
 func (d *modelledDataPlane) start() {
 	if d == nil {
@@ -229,16 +245,17 @@ func (d *modelledDataPlane) reportCountersLocked(s *site, readTime time.Duration
 	if s.state != history.ProcessRunning || !s.session.isConnected.Load() {
 		return
 	}
+	// The run time follows another host's clock, so it may drift ahead.
+	gatewayTime := min(mesh.Time(readTime+d.clockOffset), clock.Read())
 	var paths []*pathmeshv1.PathCounters
 	for path, counters := range s.dataPlane.ReadChangedCounters(readTime) {
 		paths = append(paths, &pathmeshv1.PathCounters{
 			Path: encodePath(path), Sent: counters.Sent, Received: counters.Received, Expected: counters.Expected,
 			DelayCount: counters.DelayCount, DelaySumUs: counters.DelaySum, JitterSumUs: counters.JitterSum,
 			LatestTransitUs: counters.LatestTransit, SentBytes: encodeSentBytes(s.dataPlane.ReadSentBytes(readTime, path)),
+			ArrivalBoottimeNs: int64(min(counters.ArrivalTime, gatewayTime)),
 		})
 	}
-	// The run time follows another host's clock, so it may drift ahead.
-	gatewayTime := min(mesh.Time(readTime+d.clockOffset), clock.Read())
 	for _, command := range client.NewReportCountersCommands(countersRequestID, int64(gatewayTime), paths) {
 		s.session.queueCommandLocked(command)
 	}

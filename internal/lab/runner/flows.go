@@ -99,6 +99,9 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 	for _, limits := range response.RateLimits {
 		c.dataModel.setRateLimitsLocked(site, limits)
 	}
+	for _, standbys := range response.Standbys {
+		c.dataModel.setStandbysLocked(site, standbys)
+	}
 	for _, failure := range response.Errors {
 		if failure.RequestId == countersRequestID {
 			return fmt.Errorf("report the data plane's counters (an older gateway needs --data-plane none): %s", failure.Message)

@@ -96,6 +96,7 @@ func (s *session) connectStream() (*client.FlowStream, *pathmeshv1.StreamFlowsRe
 		}
 		stream, err := s.client.OpenFlowStreamWithOptions(s.ctx, client.StreamOptions{
 			IncludeExisting: true, SupportsSecondPath: !s.site.cluster.options.Gateways.DisabledFeatures.Contains(history.FeatureRedundancy),
+			SupportsStandby: true,
 		})
 		if err != nil {
 			continue

@@ -40,7 +40,8 @@ type countersReading struct {
 // A report does not wake the loop: the core reads the counts when it needs them.
 type externalDataPlane struct {
 	hasForwarder bool // the core reads the built-in forwarder instead
-	isAttached   bool // to the core; only the loop's goroutine accesses it
+	wakeLoop     func()
+	attached     mesh.DataPlane // what the core has; only the loop's goroutine accesses it
 
 	// mutex guards the reading. Each shard of a hub takes it thousands of times in a tick.
 	mutex     sync.RWMutex
@@ -53,6 +54,7 @@ type externalDataPlane struct {
 	requestMutex sync.Mutex
 	padding      []paddingRequest
 	rateLimits   []pathRateLimits
+	standbys     []pathStandbys
 }
 
 // decodeReading validates a report that arrived at now.
@@ -76,10 +78,14 @@ func decodeReading(now mesh.Time, request *pathmeshv1.ReportCountersRequest) (co
 		if err := reading.addSentBytes(path, entry.GetSentBytes()); err != nil {
 			return reading, newInvalidArgumentf("paths[%d].sent_bytes: %v", index, err)
 		}
+		if arrivalTime := mesh.Time(entry.GetArrivalBoottimeNs()); arrivalTime < 0 || arrivalTime > now {
+			return reading, newInvalidArgumentf("paths[%d].arrival_boottime_ns is %d, expected 0 or a reading of CLOCK_BOOTTIME, which is now %d",
+				index, arrivalTime, now)
+		}
 		reading.paths[index], reading.counters[index] = path, mesh.DataCounters{
 			Sent: entry.GetSent(), Received: entry.GetReceived(), Expected: entry.GetExpected(),
 			DelayCount: entry.GetDelayCount(), DelaySum: entry.GetDelaySumUs(), JitterSum: entry.GetJitterSumUs(),
-			LatestTransit: entry.GetLatestTransitUs(),
+			LatestTransit: entry.GetLatestTransitUs(), ArrivalTime: mesh.Time(entry.GetArrivalBoottimeNs()),
 		}
 	}
 	return reading, nil
@@ -177,15 +183,9 @@ func (d *externalDataPlane) removeSubscriber(subscriber *flowSubscriber) {
 // updateAttachment lets the core use the counts only while they are fresh. It runs on the loop's goroutine.
 func (d *externalDataPlane) updateAttachment(now mesh.Time, g *gateway.Gateway) {
 	defer d.flushRequests()
-	isFresh := d.isFresh(now)
-	if isFresh == d.isAttached {
-		return
-	}
-	d.isAttached = isFresh
-	if isFresh {
-		g.SetDataPlane(d)
-	} else {
-		g.SetDataPlane(nil)
+	if next := d.selectAttachment(now); next != d.attached {
+		d.attached = next
+		g.SetDataPlane(next)
 	}
 }
 
@@ -194,17 +194,25 @@ func (d *externalDataPlane) flushRequests() {
 	defer d.mutex.RUnlock()
 	d.requestMutex.Lock()
 	defer d.requestMutex.Unlock()
-	if d.reporter != nil && len(d.padding)+len(d.rateLimits) > 0 {
+	if d.reporter != nil && len(d.padding)+len(d.rateLimits)+len(d.standbys) > 0 {
 		batch := d.reporter.getOpenBatch()
 		batch.padding, batch.rateLimits = append(batch.padding, d.padding...), append(batch.rateLimits, d.rateLimits...)
+		batch.standbys = append(batch.standbys, d.standbys...)
 	}
-	d.padding, d.rateLimits = nil, nil
+	d.padding, d.rateLimits, d.standbys = nil, nil, nil
 }
 
-func (d *externalDataPlane) isFresh(now mesh.Time) bool {
+// selectAttachment returns nil unless the counts are fresh.
+func (d *externalDataPlane) selectAttachment(now mesh.Time) mesh.DataPlane {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.readTime != 0 && now.Sub(d.readTime) <= maxReadingAge
+	switch {
+	case d.readTime == 0 || now.Sub(d.readTime) > maxReadingAge:
+		return nil
+	case d.reporter.supportsStandby:
+		return externalStandbyCopier{d}
+	}
+	return d
 }
 
 // ReadCounters implements mesh.DataPlane.

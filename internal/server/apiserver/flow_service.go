@@ -49,7 +49,7 @@ type flowService struct {
 // A gateway that has the built-in forwarder accepts no counters of another data plane.
 func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder bool, copies *CopyAccounting) Service {
 	service := &flowService{loop: coreLoop, localSite: localSite, copies: copies, waiters: make(map[flow.ID][]func(flow.Event))}
-	service.dataPlane.hasForwarder = hasForwarder
+	service.dataPlane.hasForwarder, service.dataPlane.wakeLoop = hasForwarder, coreLoop.Wake
 	coreLoop.SubscribeFlush(service.dataPlane.updateAttachment)
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
 	coreLoop.SubscribeFlush(service.flushSubscribers)

@@ -32,11 +32,12 @@ type flowBatch struct {
 	versions      []*pathmeshv1.AppliedVersion
 	padding       []paddingRequest
 	rateLimits    []pathRateLimits
+	standbys      []pathStandbys
 }
 
 // getWeight returns the batch's contribution to the backlog.
 func (b *flowBatch) getWeight() int64 {
-	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding) + len(b.rateLimits))
+	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding) + len(b.rateLimits) + len(b.standbys))
 }
 
 func (b *flowBatch) isFull() bool {
@@ -65,7 +66,7 @@ type flowSubscriber struct {
 	closingFlow      flow.ID // the flow that the subscriber's own command is closing
 	holderState
 
-	hasEnded bool // guarded by externalDataPlane.mutex
+	hasEnded, supportsStandby bool // guarded by externalDataPlane.mutex
 
 	mutex        sync.Mutex
 	readyBatches []*flowBatch
@@ -223,6 +224,7 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 		batch.notifications = append(batch.notifications, next.notifications...)
 		batch.errors, batch.versions = append(batch.errors, next.errors...), append(batch.versions, next.versions...)
 		batch.padding, batch.rateLimits = append(batch.padding, next.padding...), append(batch.rateLimits, next.rateLimits...)
+		batch.standbys = append(batch.standbys, next.standbys...)
 		takenCount++
 	}
 	s.backlog.Add(int64(1 - takenCount))
@@ -278,6 +280,7 @@ func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFl
 	return send(&pathmeshv1.StreamFlowsResponse{
 		Events: names.encodeFlowEvents(*storage, batch.notifications), Errors: batch.errors, Versions: batch.versions,
 		Padding: names.encodePadding(batch.padding), RateLimits: names.encodeRateLimits(batch.rateLimits),
+		Standbys: names.encodeStandbys(batch.standbys),
 	})
 }
 

@@ -40,6 +40,10 @@ func (s *StatusService) ExplainFlow(
 		response = encoder{g.Config(), s.localSite}.encodeExplanation(now, subject, candidates)
 		explainRoute(now, g, subject, response)
 		if subject.liveFlow != nil {
+			standby := g.FindStandby(now, subject.liveFlow.Info().Decision.Decision, subject.policy)
+			for index, candidate := range response.Candidates {
+				candidate.Standby = candidates[index].Path == standby
+			}
 			response.Flow.Copies = encodeCopyCounters(s.host.Copies.readFlowCounters(new(subject.liveFlow.Info())))
 		}
 		return nil
