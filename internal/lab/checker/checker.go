@@ -96,6 +96,7 @@ func (p *Promises) CountViolations() int {
 var flowChecks = []func(*checker, *flowLog){
 	(*checker).checkFailedLink, (*checker).checkMeasurementAge, (*checker).checkRetention, (*checker).checkDwell, (*checker).checkSymmetry,
 	(*checker).checkFailover, (*checker).checkServiceAffinity, (*checker).checkPermittedPaths, (*checker).checkAvailability,
+	(*checker).checkStandbys,
 }
 
 // Check judges every promise.

@@ -1,0 +1,92 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A standby is down once a few requests have timed out. It takes loss of at least minDownLoss, or a rise in delay of minDownDelay, to cause that.
+const (
+	minDownLoss  = 0.01
+	minDownDelay = 100 * time.Millisecond
+)
+
+// checkStandbys checks the rules of P5 for the standbys of each end: the policy permits them, P4 governs their
+// choice, and one that works is replaced at most once in a dwell time, unless the flow changes its path in between.
+func (c *checker) checkStandbys(flow *flowLog) {
+	var previous groundtruth.StandbyPeriod
+	var replacementTimes []time.Duration
+	for _, period := range c.model.ListStandbyPeriods(history.FlowID{Source: flow.Source, Number: flow.Number}) {
+		sender := flow.Source
+		if period.IsReturn {
+			sender = period.Path.Site
+		}
+		window := c.addClockUncertainty(history.NewClosedInterval(c.getEarliestTime(sender, period.Start), period.Start))
+		report := func(verdict *Verdict, problem string) {
+			if c.countCheck(verdict, period.Start); problem != "" {
+				c.addFlowViolation(verdict, period.Start, sender, flow,
+					fmt.Sprintf("got the standby [%s], %s", c.model.FormatPath(flow.Source, period.Path), problem))
+			}
+		}
+		report(&c.PermittedPath, c.findStandbyPolicyProblem(flow, sender, period.Path, window))
+		report(&c.MeasurementAge, c.findStandbyAgeProblem(flow.Source, period.Path, window))
+		hasMoved := slices.ContainsFunc(flow.pathEvents, func(event pathEvent) bool {
+			return event.Site == sender && event.AddsPath() && event.Time > previous.Start && event.Time <= period.Start
+		})
+		if hasMoved || previous.Path.Site != period.Path.Site || previous.IsReturn != period.IsReturn {
+			replacementTimes = nil
+		} else if previous.Path != period.Path && !c.mayHaveBeenDown(flow.Source, previous, period.Start) {
+			replacementTimes = append(replacementTimes, period.Start)
+			report(&c.Dwell, describeEarlyReplacement(replacementTimes, c.getTolerance()))
+		}
+		previous = period
+	}
+}
+
+func (c *checker) findStandbyPolicyProblem(flow *flowLog, sender mesh.SiteID, path mesh.Path, window history.Interval) string {
+	tunnels, tunnelCount := underlay.SplitPath(flow.Source, path)
+	isMetered := slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
+		return c.model.Topology.Uplink(tunnel.From).Metered || c.model.Topology.Uplink(tunnel.To).Metered
+	})
+	versions := c.model.ListPolicyRevisions(flow.Policy, c.findVersionRange(sender, window), window.End+c.getTolerance())
+	switch {
+	case !slices.ContainsFunc(versions, func(version *policy.Policy) bool { return c.isPermitted(flow.Source, path, version) }):
+		return "which its policy does not permit"
+	case isMetered && !slices.ContainsFunc(versions, func(version *policy.Policy) bool { return version.Priority <= policy.LowestInteractivePriority }):
+		return "which is metered, although the flow is neither critical nor interactive"
+	}
+	return ""
+}
+
+// findStandbyAgeProblem accepts a fresh measurement at either end, because either may have chosen the standby for both.
+func (c *checker) findStandbyAgeProblem(source mesh.SiteID, path mesh.Path, window history.Interval) string {
+	if c.findDeliveryProblem(path.Site, path.Reverse(source), window, mesh.MaxMeasurementAge) == "" {
+		return ""
+	}
+	return c.findDeliveryProblem(source, path, window, mesh.MaxMeasurementAge)
+}
+
+// mayHaveBeenDown reports whether the standby of period was impaired at some time from the start of period until endTime.
+func (c *checker) mayHaveBeenDown(source mesh.SiteID, period groundtruth.StandbyPeriod, endTime time.Duration) bool {
+	healthyLatency := c.model.HealthyNetwork.MeasurePath(source, period.Path, underlay.EmptyQueues).Latency()
+	isImpaired := func(quality underlay.Quality) bool {
+		return quality.Loss() >= minDownLoss || quality.Latency() >= healthyLatency+minDownDelay
+	}
+	spans := groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(source, period.Path), history.NewClosedInterval(period.Start, endTime), isImpaired)
+	return slices.ContainsFunc(spans, func(span groundtruth.Span[bool]) bool { return span.Class })
+}
+
+// describeEarlyReplacement returns "" unless the last two of replacementTimes are within one dwell time.
+func describeEarlyReplacement(replacementTimes []time.Duration, tolerance time.Duration) string {
+	if count := len(replacementTimes); count > 1 && replacementTimes[count-1]-replacementTimes[count-2] < mesh.MinDwellTime-tolerance {
+		return fmt.Sprintf("in place of one that worked, as it had %v earlier", replacementTimes[count-1]-replacementTimes[count-2])
+	}
+	return ""
+}

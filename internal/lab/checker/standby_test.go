@@ -1,0 +1,50 @@
+package checker
+
+import (
+	"testing"
+
+	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestStandbyMustBePermitted(t *testing.T) {
+	record := func(policyName string, sender mesh.SiteID, standby mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlowTo(mesh.Destination{Site: fixture.DCWest}, policyName, 0, 50).Place(0, fixture.MPLSPath).CopyOnStandby(sender, standby, 10, 11, 0)
+		}
+	}
+	runPromiseCases(t, func(promises Promises) Verdict { return promises.PermittedPath }, map[string]promiseCase{
+		"metered and critical":     {record: record("payment", fixture.EastBranch, fixture.LTEPath)},
+		"forbidden transport":      {record: record("backup", fixture.EastBranch, fixture.ISPPath), expectedDetail: "does not permit"},
+		"forbidden at the far end": {record: record("backup", fixture.DCWest, fixture.ISPPath), expectedDetail: "does not permit"},
+		"metered and ordinary":     {record: record("default", fixture.EastBranch, fixture.LTEPath), expectedDetail: "neither critical nor interactive"},
+	})
+}
+
+func TestStandbyNeedsAFreshMeasurement(t *testing.T) {
+	record := func(lastDelivery float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.MPLSPath, -1, 50, 0)
+			b.AddDeliveries(fixture.ISPPath, 0, lastDelivery, 0)
+			b.OpenFlow(0, 50).Place(0, fixture.MPLSPath).CopyOnStandby(fixture.DCWest, fixture.ISPPath, 20, 21, 0)
+		}
+	}
+	runPromiseCases(t, func(promises Promises) Verdict { return promises.MeasurementAge }, map[string]promiseCase{
+		"9 s old":  {record: record(11)},
+		"11 s old": {record: record(9), expectedDetail: "was sent 11s earlier"},
+	})
+}
+
+func TestWorkingStandbyIsReplacedOnceInADwellTime(t *testing.T) {
+	record := func(lastStart float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(0, 90).Place(0, fixture.MPLSPath).CopyOnStandby(fixture.EastBranch, fixture.ISPPath, 10, 11, 0).
+				CopyOnStandby(fixture.EastBranch, fixture.LTEPath, 20, 21, 0).CopyOnStandby(fixture.EastBranch, fixture.ISPPath, lastStart, lastStart+1, 0)
+		}
+	}
+	runPromiseCases(t, func(promises Promises) Verdict { return promises.Dwell }, map[string]promiseCase{
+		"after 30 s":  {record: record(50)},
+		"after 29 s":  {record: record(49), expectedDetail: "in place of one that worked"},
+		"it was down": {events: []string{"{at: 20500ms, action: fail, uplinks: {name: east-1, carrier: lte}}"}, record: record(22)},
+	})
+}
