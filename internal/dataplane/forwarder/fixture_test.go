@@ -290,7 +290,12 @@ func (s *testSite) transferPackets(receiver *testSite, packets ...[]byte) {
 
 func (s *testSite) expectCounters(path mesh.Path, expected mesh.DataCounters) {
 	s.mesh.t.Helper()
-	s.mesh.waitUntil(fmt.Sprintf("the counters %+v on %+v", expected, path), func() bool { return s.ReadCounters(path) == expected })
+	s.mesh.waitUntil(fmt.Sprintf("the counters %+v on %+v", expected, path), func() bool {
+		counters := s.ReadCounters(path)
+		hasArrivalTime := counters.ArrivalTime != 0
+		counters.ArrivalTime = 0
+		return counters == expected && hasArrivalTime == (expected.Received > 0)
+	})
 }
 
 func (s *testSite) expectDrops(cause DropCause, count uint64) {

@@ -188,9 +188,11 @@ func (c *Controller) testPaths(now mesh.Time, e *episode) {
 	}
 	needsMetered := !hasFreeCandidate && slices.Max(e.rates[:policy.LowestInteractivePriority+1]) > 0
 	for tunnel, attributes := range probes.Tunnels(e.monitor.Peer.Site) {
-		isNeeded := slices.Contains(e.applied[:], tunnel) || !hasFreeCandidate && attributes.MeteredCount == 0 ||
+		isStandby := slices.Contains(e.applied[:], tunnel)
+		isNeeded := isStandby || !hasFreeCandidate && attributes.MeteredCount == 0 ||
 			needsMetered && !e.monitor.Peer.Site.Uplinks[tunnel.Remote].Metered // Only its own site can open a metered uplink's NAT at once.
-		if isNeeded && tunnel != e.monitor.Path && !(e.tested | e.answered).Contains(tunnel) {
+		isStale := isStandby && now.Sub(probes.MonitorPath(tunnel).LastRoundTripTime()) > time.Second // A metered one has no scheduled probes.
+		if isStale || isNeeded && tunnel != e.monitor.Path && !(e.tested | e.answered).Contains(tunnel) {
 			e.tested = e.tested.With(tunnel)
 			probes.Test(now, probes.MonitorPath(tunnel))
 		}

@@ -224,25 +224,33 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 
 // applyChoice passes the standbys of e to the data plane.
 func (c *Controller) applyChoice(now mesh.Time, e *episode) {
-	// The first lost packet left before the silence showed at the other end, and jitter may have delayed the last that arrived.
-	const resendMargin = 20 * time.Millisecond
-	resendTime := max(e.SilenceTime.Add(-e.monitor.RoundTrip()-resendMargin), now.Add(-mesh.MaxResendDuration))
 	var standbys []mesh.Standby
 	for priority, tunnel := range e.choice.Standbys {
 		if tunnel.Site == 0 {
 			continue
 		}
-		attributes, exists := c.options.Probes.DescribePath(tunnel)
-		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, attributes)}
-		if e.choice.Resent.Contains(priority) {
-			standby.ResendTime = resendTime
+		monitor := c.options.Probes.MonitorPath(tunnel)
+		if monitor == nil {
+			continue
 		}
-		if exists && len(standby.Policies) > 0 {
+		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, monitor.Attributes)}
+		if e.choice.Resent.Contains(priority) {
+			standby.ResendTime = e.getResendTime(now, monitor)
+		}
+		if len(standby.Policies) > 0 {
 			standbys = append(standbys, standby)
 		}
 	}
 	e.applied = e.choice.Standbys
 	c.copier.SetStandbys(e.monitor.Path, standbys)
+}
+
+// getResendTime returns when the first lost packet may have been sent: a round trip before the silence, and jitter may have delayed the
+// last that arrived. The standby's round trip bounds that, because a queue's worth of duplicates would delay the packets that are missing.
+func (e *episode) getResendTime(now mesh.Time, standby *probe.Monitor) mesh.Time {
+	const margin = 20 * time.Millisecond
+	roundTrip := min(e.monitor.RoundTrip(), standby.RoundTrip()+margin)
+	return max(e.SilenceTime.Add(-roundTrip-margin), now.Add(-mesh.MaxResendDuration))
 }
 
 // FindStandby returns the standby of the flows of priority on path, or the zero Path. isWaiting means that they get one once it has room.
