@@ -192,7 +192,7 @@ func (c *Controller) testPaths(now mesh.Time, e *episode) {
 		isNeeded := isStandby || !hasFreeCandidate && attributes.MeteredCount == 0 ||
 			needsMetered && !e.monitor.Peer.Site.Uplinks[tunnel.Remote].Metered // Only its own site can open a metered uplink's NAT at once.
 		isStale := isStandby && now.Sub(probes.MonitorPath(tunnel).LastRoundTripTime()) > time.Second // A metered one has no scheduled probes.
-		if isStale || isNeeded && tunnel != e.monitor.Path && !(e.tested | e.answered).Contains(tunnel) {
+		if isStale || isNeeded && tunnel != e.monitor.Path && !(e.tested|e.answered).Contains(tunnel) {
 			e.tested = e.tested.With(tunnel)
 			probes.Test(now, probes.MonitorPath(tunnel))
 		}
