@@ -45,7 +45,7 @@ func measureDefaultBindingDelay(t *testing.T, failsRelays bool, restartCount int
 func TestBindingIsExpectedToBeLateIntoANATWhoseRelaysHaveJustFailed(t *testing.T) {
 	t.Parallel()
 	checkDelay := func(failsRelays bool) error {
-		for restartCount := range 4 { // The target tests its uplinks with random sites, among which the source may be.
+		for restartCount := range 8 { // The target tests its uplinks with random sites, among which the source may be.
 			if delay := measureDefaultBindingDelay(t, failsRelays, restartCount); delay > 1040*time.Millisecond {
 				return fmt.Errorf("the binding took %v, expected 1 s and a round trip at most", delay)
 			}

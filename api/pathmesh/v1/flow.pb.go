@@ -31,7 +31,7 @@ const (
 	FlowEventKind_FLOW_EVENT_KIND_MOVED FlowEventKind = 2
 	// An owned flow ended. StreamFlows does not report its own close commands.
 	FlowEventKind_FLOW_EVENT_KIND_CLOSED FlowEventKind = 3
-	// A peer handed back a flow that this gateway owned before it restarted.
+	// The remote site has confirmed a flow that this gateway owned before its process restarted.
 	// The flow expires after 30 s unless a client reports its rate or opens its tuple.
 	FlowEventKind_FLOW_EVENT_KIND_RESTORED FlowEventKind = 4
 	// An inbound binding arrived.
@@ -748,7 +748,7 @@ type FlowEvent struct {
 	PreviousPath *Path `protobuf:"bytes,5,opt,name=previous_path,json=previousPath,proto3" json:"previous_path,omitempty"`
 	// CLOSED and UNBOUND only: closed, expired, site_revoked, peer_table_full, superseded or denied.
 	CloseCause string `protobuf:"bytes,6,opt,name=close_cause,json=closeCause,proto3" json:"close_cause,omitempty"`
-	// With superseded: the ID under which the flow continues. It is inbound if both ends opened the tuple, and restored otherwise.
+	// With superseded: the ID of the inbound flow as which the flow continues.
 	SuccessorId uint64 `protobuf:"varint,7,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	// MOVED, REBOUND and SECOND_PATH_CHANGED only.
 	PreviousSecondPath       *Path `protobuf:"bytes,8,opt,name=previous_second_path,json=previousSecondPath,proto3" json:"previous_second_path,omitempty"`

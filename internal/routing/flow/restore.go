@@ -58,7 +58,9 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	mustWait := decision.Reason == mesh.ReasonPending
 	if t.setHolder(now, flow, getGroup(group)) {
 		mustWait = false
-		_ = t.groups.TestPaths(now, group) // confirmHolder needs the result.
+		if t.groups.TestPaths(now, group) == nil {
+			flow.pending.holder.testTime = now
+		}
 	}
 	for _, site := range sites {
 		mustWait = t.awaitsSite(now, site, flow, decision) || mustWait

@@ -6,11 +6,11 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-// stepGroups executes the selector's next step for each of groups, which have had the path of u, that isSelected accepts.
+// stepGroups executes the selector's next step for each of groups, which are on the path of u, that isSelected accepts.
 func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, groups []*flow.Group, isReviewDue bool, isSelected func(*flow.Group) bool) {
 	s.groups = append(s.groups[:0], groups...)
 	for _, group := range s.groups {
-		if group.Path != u.path || !isSelected(group) {
+		if !isSelected(group) {
 			continue
 		}
 		s.searchServingSites(now, group)

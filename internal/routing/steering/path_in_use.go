@@ -207,7 +207,7 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 		return
 	}
 	groups := u.everyTickGroups
-	if isReviewDue || isImpaired {
+	if isReviewDue || isImpaired || u.isStale {
 		groups = u.groups
 	}
 	s.stepGroups(now, u, groups, isReviewDue, func(*flow.Group) bool { return true })

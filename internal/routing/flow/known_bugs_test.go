@@ -1,0 +1,75 @@
+package flow_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+func (f *fixture) checkSite(id flow.ID, expected mesh.SiteID) error {
+	if site := f.getInfo(id).Decision.Path.Site; site != expected {
+		return fmt.Errorf("the flow is at site %d, expected %d", site, expected)
+	}
+	return nil
+}
+
+func TestRebootKeepsATupleAtASiteThatIsSilentForLessThanALongFailoverDelay(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.applyEdit("update service service-1 failover_delay=10s")
+	former := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
+	setCutOff(former, true)
+	current := f.Nodes[f.runUntilMove(20*time.Second).Decision.Path.Site-1]
+	f.RunFor(time.Second)
+	f.owner.Reboot(t)
+	setCutOff(former, false)
+	current.IsPaused = true
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(5 * time.Second)
+	current.IsPaused = false
+	f.RunFor(2 * time.Second)
+	knownbug.ExpectFailure(t, 78, f.checkSite(id, current.Site.ID))
+}
+
+type replaceableStorage struct{ *store.Memory }
+
+// checkRecreatedService creates the service of a flow again while its owner is cut off and loses its disk. The flow's site then fails.
+func checkRecreatedService(t *testing.T, hasTuple bool) error {
+	const createService = "create service shop sites=[site-1,site-2] prefixes=172.17.0.0/24"
+	storage := &replaceableStorage{store.NewMemory()}
+	f := newFixture(t, func(options *gateway.Options) {
+		if options.Site == 6 {
+			options.Storage = storage
+		}
+	})
+	f.applyEdit(createService)
+	request := newRequest(f.owner, "172.17.0.2", 1)
+	if !hasTuple {
+		request.Tuple = policy.FiveTuple{}
+	}
+	info := f.openFlow(request)
+	f.owner.IsPaused = true
+	f.applyEdit("delete service shop")
+	f.applyEdit(createService)
+	storage.Memory, f.owner.IsPaused = store.NewMemory(), false
+	f.owner.Restart(t)
+	f.RunFor(5 * time.Second)
+	setCutOff(f.Nodes[info.Decision.Path.Site-1], true)
+	f.RunFor(7 * time.Second)
+	return f.checkSite(info.ID, 3-info.Decision.Path.Site)
+}
+
+func TestFlowFollowsAServiceThatWasCreatedAgainWhileItsDiskWasLost(t *testing.T) {
+	t.Parallel()
+	if err := checkRecreatedService(t, true); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, 410, checkRecreatedService(t, false))
+}
