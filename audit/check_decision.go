@@ -57,7 +57,9 @@ func (a auditor) checkEvents(siteIndex int) {
 			n := a.getNetwork(lookBack(event.Time, maxMeasurementAge))
 			isUnmeasured := event.Reason != reasonDefaultPath && n.isDead(event.Path)
 			expect(checkMeasurementAge, event.MeasurementAge <= maxMeasurementAge && !isUnmeasured)
-			isDefaultMove := event.Kind == eventMoved && event.Reason == reasonDefaultPath
+			// A restarted owner reports a flow whose peer is silent only with its next move.
+			isLateRestoration := event.Kind == eventRestored && event.Time-s.getSession(event.ReceiveTime).Start >= maxMeasurementAge-time.Second
+			isDefaultMove := (event.Kind == eventMoved || isLateRestoration) && event.Reason == reasonDefaultPath
 			if event.Kind != eventDecided && !isDefaultMove && event.addsPath(event.Path) {
 				expect(checkFailedLink, !n.narrowPeriod(lookBack(event.Time, maxDetectionTime)).isDead(event.Path))
 			}
