@@ -20,7 +20,7 @@ const (
 // checkAvailability checks that the request for flow neither waited nor was refused while a permitted path delivered.
 // A gateway that places no flow keeps every other promise. After a reboot, the client's request for the same tuple is checked too.
 func (c *checker) checkAvailability(flow *flowLog) {
-	c.checkRequest(flow, flow.Events, history.Interval{Start: flow.RequestTime, End: c.model.History.Scenario.EndTime()})
+	c.checkRequest(flow, flow.Events, history.Interval{Start: flow.RequestTime, End: c.model.History.Scenario.EndTime()}, 0)
 	for index, event := range flow.Events {
 		if event.Site != flow.Source || event.Kind != history.FlowRemoved {
 			continue
@@ -29,13 +29,17 @@ func (c *checker) checkAvailability(flow *flowLog) {
 		if !wait.IsEmpty() && !slices.ContainsFunc(laterEvents, func(later history.SiteFlowEvent) bool {
 			return later.Site == flow.Source && later.Time < wait.Start
 		}) {
-			c.checkRequest(flow, laterEvents, wait)
+			var affinityTime time.Duration // The site that has the flow may be silent, and service_affinity then forbids any other.
+			if service := flow.Destination.Service; service != 0 {
+				affinityTime = c.model.Topology.Services[service-1].FailoverDelay
+			}
+			c.checkRequest(flow, laterEvents, wait, affinityTime)
 		}
 	}
 }
 
-// checkRequest checks the request at wait.Start. Its reply is the source's first among events.
-func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wait history.Interval) {
+// checkRequest checks the request at wait.Start. Its reply is the source's first among events, and may take extraTime longer than a placement.
+func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wait history.Interval, extraTime time.Duration) {
 	c.countCheck(&c.Availability, wait.Start)
 	if index := slices.IndexFunc(events, func(event history.SiteFlowEvent) bool { return event.Site == flow.Source }); index >= 0 {
 		reply := events[index]
@@ -44,7 +48,7 @@ func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wa
 			return
 		}
 	}
-	if path, period, found := c.findOpenPath(flow, wait, wait.Start); found {
+	if path, period, found := c.findOpenPath(flow, wait, wait.Start, extraTime); found {
 		c.addFlowViolation(&c.Availability, period.End, flow.Source, flow, fmt.Sprintf(
 			"got no decision while [%s] delivered for %v from %v", c.model.FormatPath(flow.Source, path), period.Length(), period.Start))
 	}
@@ -59,7 +63,7 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 		return false
 	}
 	lookback := history.Interval{Start: max(window.Start-maxOpenTime-c.getTolerance()-1, 0), End: window.End}
-	path, period, found := c.findOpenPath(flow, lookback, window.End)
+	path, period, found := c.findOpenPath(flow, lookback, window.End, 0)
 	if found {
 		c.addFlowViolation(&c.Availability, refusal.Time, flow.Source, flow, fmt.Sprintf(
 			"refused with reason %v although [%s] had delivered for at least %v",
@@ -71,7 +75,7 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 // findOpenPath returns a permitted path that both ends could use for long enough to
 // place flow on it, and that period, which is part of interval and ends no earlier than minEndTime.
 func (c *checker) findOpenPath(
-	flow *flowLog, interval history.Interval, minEndTime time.Duration,
+	flow *flowLog, interval history.Interval, minEndTime, extraTime time.Duration,
 ) (mesh.Path, history.Interval, bool) {
 	for active := range c.listDecidingPeriods(flow.Source, interval) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
@@ -83,7 +87,7 @@ func (c *checker) findOpenPath(
 				// A destination that knows nothing of the flow has no reason to open its NAT.
 				period.Start = c.findOpenTime(flow.Source, path, period.Start)
 				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
-				if period.End >= minEndTime && period.Length() > maxDetectionTime+setupTime+c.getTolerance() {
+				if period.End >= minEndTime && period.Length() > maxDetectionTime+setupTime+extraTime+c.getTolerance() {
 					return path, period, true
 				}
 			}
