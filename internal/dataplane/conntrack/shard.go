@@ -1,6 +1,7 @@
 package conntrack
 
 import (
+	"cmp"
 	"hash"
 	"math/bits"
 	"sync"
@@ -191,22 +192,31 @@ func (s *shard) expireConnections(second uint32) {
 }
 
 // evictConnection removes the least recently active of a few evictable connections of the sites that hold at least minSiteCount.
+// Only if it finds none does it take an idle TCP connection, which can resume while its other gateway knows it.
+// So a flood replaces its own connections, and at most a small share of the idle ones.
 func (s *shard) evictConnection(minSiteCount int32) (isEvicted bool) {
-	var victim uint32
-	oldestSecond := uint32(neverSecond)
+	var victim, idleVictim uint32
+	oldestSecond, oldestIdleSecond := uint32(neverSecond), s.wheelSecond-min(s.wheelSecond, idleTimeout)
+	if s.table.startSecond.Load() >= oldestIdleSecond { // The hosts may have sent during the outage.
+		oldestIdleSecond = 0
+	}
 	for chainCount, candidateCount := 0, 0; chainCount < maxEvictionChainCount && candidateCount < evictionCandidateCount; chainCount++ {
 		s.evictionCursor++
 		for slot := s.chains[int(s.evictionCursor)%len(s.chains)]; slot != 0; {
 			c, l := s.table.slots.getSlot(slot)
-			if c.isEvictable() && s.table.quotas.getSiteCounter(c.originSite).Load() >= minSiteCount {
+			switch {
+			case s.table.quotas.getSiteCounter(c.originSite).Load() < minSiteCount:
+			case c.isEvictable():
 				if candidateCount++; c.lastSecond < oldestSecond {
 					victim, oldestSecond = slot, c.lastSecond
 				}
+			case c.isTCP() && c.lastSecond < oldestIdleSecond:
+				idleVictim, oldestIdleSecond = slot, c.lastSecond
 			}
 			slot = l.next
 		}
 	}
-	if victim != 0 {
+	if victim = cmp.Or(victim, idleVictim); victim != 0 {
 		s.removeConnection(victim)
 	}
 	return victim != 0

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // newHostTuple returns a TCP tuple from the client site's host with hostNumber.
@@ -68,5 +70,43 @@ func TestNewFlowsOvertakeTheBacklogOfAnotherHost(t *testing.T) {
 	requests = slices.DeleteFunc(requests, func(taken request) bool { return taken.key.LocalAddress[15] != 3 })
 	if len(requests) != maxRequestsPerStep/2 {
 		t.Errorf("the second host has %d of the first %d requests, expected half", len(requests), maxRequestsPerStep)
+	}
+}
+
+// openUntilFull has the client's hosts open connections to the server, which stay idle, until the client's gateway refuses one.
+func (m *testMesh) openUntilFull(selectHost func(index int) int) {
+	for index := 0; ; index++ {
+		tuple := newHostTuple(selectHost(index), 2000+index, "10.0.4.2:80")
+		syn := newPacket(tuple, ippacket.FlagSYN)
+		if m.client.injectPackets(syn); m.client.ReadStatistics().Drops[DropTableFull] > 0 {
+			return
+		}
+		m.server.expectPackets(syn)
+		m.server.transferPackets(m.client, newPacket(tuple.Reverse(), ippacket.FlagSYN|ippacket.FlagACK))
+		m.client.transferPackets(m.server, newPacket(tuple, ippacket.FlagACK))
+	}
+}
+
+func TestFullTableAdmitsCriticalFlowsAndReplacesIdleConnections(t *testing.T) {
+	t.Parallel()
+	for name, hostCount := range map[string]int{"of one host": 1, "of many addresses": 100} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, active := newTestMesh(t), replacePort(serverTuple, 81)
+			m.client.openConnection(m.server, active)
+			m.openUntilFull(func(index int) int { return 100 + index%hostCount })
+			m.client.openConnection(m.server, replacePort(serverTuple, paymentPort))
+			for range 3 {
+				m.advanceTime(idleTimeout / 2)
+				m.client.transferPackets(m.server, newPacket(active, ippacket.FlagACK))
+			}
+			for port := range 50 {
+				m.client.openConnection(m.server, newHostTuple(3, 1000+port, "10.0.4.2:80"))
+				m.client.transferPackets(m.server, newPacket(active, ippacket.FlagACK))
+			}
+			if info, _ := m.client.FindConnection(conntrack.NewKey(mesh.DefaultSegment, active)); info.Initiator != mesh.InitiatorLocal {
+				t.Errorf("the active connection is %+v, expected its initiator", info)
+			}
+		})
 	}
 }
