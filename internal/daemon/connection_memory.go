@@ -20,8 +20,9 @@ const connectionFileName = "connections"
 // getConnectionCapacity returns the number of connections for which the process has memory, and the runtime directory has space.
 func (d *daemon) getConnectionCapacity() int {
 	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // fails only for an invalid pointer
-	capacity := conntrack.ComputeCapacity(min(uint64(system.Totalram)*uint64(system.Unit), uint64(debug.SetMemoryLimit(-1))))
+	_ = unix.Sysinfo(&system)                                   // fails only for an invalid pointer
+	memorySize := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // The fields have 32 bits on some processors.
+	capacity := conntrack.ComputeCapacity(min(memorySize, uint64(debug.SetMemoryLimit(-1))))
 	if fileSystem := new(unix.Statfs_t); unix.Statfs(d.settings.RuntimeDirectory, fileSystem) == nil && fileSystem.Blocks > 0 {
 		return conntrack.LimitCapacity(capacity, fileSystem.Blocks*uint64(fileSystem.Bsize)*3/4)
 	}

@@ -41,7 +41,8 @@ func (*recordingForwarder) FindConnection(mesh.ConnectionKey) (flow.Connection, 
 }
 
 func newConnectionKey(port uint16) mesh.ConnectionKey {
-	return mesh.NewConnectionKey(mesh.DefaultSegment, 6, netip.AddrPortFrom(netip.MustParseAddr("10.0.6.2"), port), netip.MustParseAddrPort("10.0.7.2:80"))
+	local := netip.AddrPortFrom(netip.MustParseAddr("10.0.6.2"), port)
+	return mesh.NewConnectionKey(mesh.DefaultSegment, 6, local, netip.MustParseAddrPort("10.0.7.2:80"))
 }
 
 func (f *fixture) attachForwarder() *recordingForwarder {
@@ -88,7 +89,8 @@ func TestScanResumesWithinABatchOfConnections(t *testing.T) {
 	const connectionCount, pageSize = 25, 10
 	f := newFixture(t)
 	forwarder := f.attachForwarder()
-	f.source.Flows().RequestPlacement(f.Now, pathgroup.Class{Destination: mesh.Destination{Site: f.target.Site.ID}, Policy: f.source.Config().Policies.Default().ID})
+	f.source.Flows().RequestPlacement(f.Now,
+		pathgroup.Class{Destination: mesh.Destination{Site: f.target.Site.ID}, Policy: f.source.Config().Policies.Default().ID})
 	f.RunFor(time.Second)
 	for index := range connectionCount {
 		forwarder.connections = append(forwarder.connections, flow.Connection{Key: newConnectionKey(uint16(index)), Route: forwarder.route, Cursor: index})
@@ -106,5 +108,25 @@ func TestScanResumesWithinABatchOfConnections(t *testing.T) {
 	}
 	if visitedCount != connectionCount {
 		t.Errorf("%d connections were visited, expected %d", visitedCount, connectionCount)
+	}
+}
+
+func TestConnectionWaitsOnlyTheFailoverDelayForItsFormerSite(t *testing.T) {
+	t.Parallel()
+	for _, isReachable := range []bool{true, false} {
+		f := newFixture(t)
+		forwarder, service := f.attachForwarder(), f.source.Config().Service(toService.Service)
+		for uplink := range f.Nodes[1].IsUplinkFailed {
+			f.Nodes[1].IsUplinkFailed[uplink], f.Nodes[1].Impairments[uplink] = !isReachable, addDelay(20*time.Millisecond)
+		}
+		f.RunFor(mesh.MaxMeasurementAge)
+		f.source.Flows().RequestPlacement(f.Now, pathgroup.Class{Destination: toService, Policy: f.source.Config().Policies.Default().ID, FormerSite: 2})
+		f.RunFor(service.FailoverDelay - 100*time.Millisecond)
+		if route := forwarder.route; (route != nil) != isReachable || isReachable && route.Site() != 2 {
+			t.Errorf("reachable: %t; within the failover delay the route is %+v, expected none but to the former site", isReachable, route)
+		}
+		if f.RunFor(500 * time.Millisecond); !isReachable && (forwarder.route == nil || forwarder.route.Site() != 1) {
+			t.Errorf("after the failover delay the route is %+v, expected one to the other site", forwarder.route)
+		}
 	}
 }

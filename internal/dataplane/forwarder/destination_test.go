@@ -70,8 +70,8 @@ func (m *testMesh) openFromService(tuple policy.FiveTuple) (backup *testSite) {
 	return backup
 }
 
-func (s *testSite) markUnhealthy(site mesh.SiteID) {
-	s.unhealthySite, s.unhealthyTime = site, s.mesh.Now
+func (s *testSite) markHubUnhealthy() {
+	s.unhealthySite, s.unhealthyTime = 1, s.mesh.Now
 }
 
 func TestRepliesLeaveAnOwnerThatHasLeftItsServiceUntilItSendsAgain(t *testing.T) {
@@ -98,7 +98,7 @@ func TestRepliesLeaveAnOwnerThatHasLeftItsServiceUntilItSendsAgain(t *testing.T)
 func TestRepliesLeaveAnUnhealthyOwnerUnlessItStillCarriesTheFlow(t *testing.T) {
 	m := newTestMesh(t)
 	backup := m.openFromService(serviceTuple)
-	m.client.markUnhealthy(1)
+	m.client.markHubUnhealthy()
 	m.advanceTime(2 * time.Second)
 	m.client.transferPackets(backup, newPacket(serviceTuple, ippacket.FlagACK))
 
@@ -113,11 +113,11 @@ func TestRepliesLeaveAnUnhealthyOwnerUnlessItStillCarriesTheFlow(t *testing.T) {
 // A restart of the owner, or a change of another service's state there, renews its report. So may a restart of the local gateway.
 func TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerCarries(t *testing.T) {
 	m := newTestMesh(t)
-	m.client.markUnhealthy(1)
+	m.client.markHubUnhealthy()
 	m.openFromService(serviceTuple)
 	for _, restartedSites := range [][]*testSite{nil, {m.client}} {
 		m.restartSites(restartedSites...)
-		m.client.markUnhealthy(1)
+		m.client.markHubUnhealthy()
 		for range 4 {
 			m.advanceTime(time.Second)
 			m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
@@ -155,7 +155,7 @@ func TestConnectionThatWasIdleFromItsStartLeavesTheUnhealthyMasterOfAPair(t *tes
 // checkDepartureFromMaster returns an error if the client's idle connection stays at site 1 after that has become unhealthy.
 func (m *testMesh) checkDepartureFromMaster() error {
 	m.advanceTime(10 * time.Second)
-	m.client.markUnhealthy(1)
+	m.client.markHubUnhealthy()
 	m.advanceTime(30 * time.Second)
 	for range 3 {
 		m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))

@@ -77,14 +77,17 @@ func startPeerHub(b *testing.B) *peerHub {
 	n.runScript("ip address add 10.0.%d.2/32 dev lo; ip route add 10.0.0.0/8 dev pathmesh0", hubSite)
 	h.endpoint, h.peerSocket = sockets[0].LocalAddr(), peerSockets[0]
 
-	h.Forwarder = forwarder.Start(forwarder.Options{Site: hubSite, Config: genesis, Codec: codec, Device: device, MTU: forwarder.DefaultMTU, Wake: func() {}})
+	h.Forwarder = forwarder.Start(forwarder.Options{
+		Site: hubSite, Config: genesis, Codec: codec, Device: device, MTU: forwarder.DefaultMTU, Wake: func() {},
+	})
 	b.Cleanup(func() {
 		for _, socket := range append(sockets, h.peerSocket) {
 			_ = socket.Close()
 		}
 		_ = h.Close()
 	})
-	groups := pathgroup.NewTable(clock.Read(), pathgroup.Options{Site: hubSite, Config: genesis, Random: rand.NewPCG(1, 1), Memory: new(mesh.HeapMemory)})
+	groups := pathgroup.NewTable(clock.Read(),
+		pathgroup.Options{Site: hubSite, Config: genesis, Random: rand.NewPCG(1, 1), Memory: new(mesh.HeapMemory)})
 	h.Attach(clock.Read(), mirrorTable{groups: groups}, nil, conntrack.Options{Memory: new(mesh.HeapMemory), Capacity: 2 * peerFlowCount})
 	h.Advance(clock.Read(), rib.NewStaticTable(genesis), false)
 	h.SetUplinkSockets(0, sockets)
