@@ -44,6 +44,8 @@ type Ramp struct {
 	mutex   sync.Mutex
 	shards  []shardInput
 	ledgers [mesh.MaxUplinks]ledger
+	// refusalTimes holds when copies of each priority last found no room on each uplink.
+	refusalTimes [mesh.PriorityCount][mesh.MaxUplinks]mesh.Time
 
 	// These are derived only while there is demand, after each change of an input.
 	isCurrent  bool

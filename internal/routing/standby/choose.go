@@ -149,7 +149,9 @@ func (c *Controller) admitStandby(now mesh.Time, e *episode, priority int, previ
 	if !hasRamp || now.Sub(e.startTime) >= maxWaitDuration && e.monitor.State() < probe.StateDown {
 		return mesh.Path{}
 	}
-	if e.choice.Waiting == 0 {
+	// The other shards see a shared fault in the same tick, and their interactive flows come first.
+	isEarly := e.IsShared && priority > policy.LowestInteractivePriority && now.Sub(e.startTime) < c.options.Probes.TickInterval()/2
+	if e.choice.Waiting == 0 && !isEarly {
 		if uplink, isAdmitted := c.options.Ramp.ReserveCopies(now, priority, uplinks, e.rates[priority]); isAdmitted {
 			return eligible[slices.IndexFunc(eligible, func(next candidate) bool { return next.Path.Local == uplink })].Path
 		}
