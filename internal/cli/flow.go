@@ -21,10 +21,10 @@ func newFlowCommand(options *globalOptions) *cobra.Command {
 
 // flowFlags holds the flags that describe a flow.
 type flowFlags struct {
-	policyName, site, service     string
-	protocol, source, destination string
-	dscp                          policy.DSCP
-	rate                          units.Rate
+	policyName, site, service, segment string
+	protocol, source, destination      string
+	dscp                               policy.DSCP
+	rate                               units.Rate
 }
 
 func (f *flowFlags) registerFlags(options *globalOptions, command *cobra.Command) {
@@ -32,6 +32,7 @@ func (f *flowFlags) registerFlags(options *globalOptions, command *cobra.Command
 	flags.StringVar(&f.policyName, "policy", "", "`name` of the policy; by default the first that matches the 5-tuple")
 	flags.StringVar(&f.site, "site", "", "`name` of the destination site")
 	flags.StringVar(&f.service, "service", "", "`name` of the destination service")
+	flags.StringVar(&f.segment, "segment", "", "`name` of the segment, if it is not the default one")
 	flags.StringVar(&f.protocol, "protocol", "tcp", "`name` or number of the 5-tuple's protocol")
 	flags.StringVar(&f.source, "source", "", "source `address:port` of the 5-tuple")
 	flags.StringVar(&f.destination, "destination", "", "destination `address:port` of the 5-tuple")
@@ -44,7 +45,7 @@ func (f *flowFlags) registerFlags(options *globalOptions, command *cobra.Command
 
 func (f *flowFlags) buildRequest() *pathmeshv1.OpenFlowRequest {
 	request := &pathmeshv1.OpenFlowRequest{
-		Policy: f.policyName, Site: f.site, Service: f.service, Dscp: uint32(f.dscp), RateBps: uint64(f.rate),
+		Policy: f.policyName, Site: f.site, Service: f.service, Segment: f.segment, Dscp: uint32(f.dscp), RateBps: uint64(f.rate),
 	}
 	if f.source != "" || f.destination != "" {
 		request.Tuple = &pathmeshv1.FiveTuple{Protocol: f.protocol, Source: f.source, Destination: f.destination}

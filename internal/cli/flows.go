@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ func newFlowsCommand(options *globalOptions) *cobra.Command {
 	request := &pathmeshv1.ListFlowsRequest{}
 	command.Flags().StringVar(&request.Policy, "policy", "", "list only flows of the policy with this `name`")
 	command.Flags().StringVar(&request.Site, "site", "", "list only flows whose remote site has this `name`")
+	command.Flags().StringVar(&request.Segment, "segment", "", "list only flows of the segment with this `name`")
 	registerNameCompletions(options, command)
 	limit := command.Flags().Uint32("limit", 1000, "maximum `number` of flows to list; 0 lists all")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -72,11 +74,18 @@ func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) 
 		}
 		cells := []string{
 			formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, formatDecisionReason(decision),
-			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), flow.GetTuple().Format(),
+			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), formatFlowTuple(flow),
 			formatSecondPath(decision), formatCopyCounters(flow.GetCopies()),
 		}
 		output.writeRow(cells[:len(headings)]...)
 	}
+}
+
+func formatFlowTuple(flow *pathmeshv1.Flow) string {
+	if flow.GetSegment() == "" {
+		return flow.GetTuple().Format()
+	}
+	return strings.TrimSpace(flow.GetTuple().Format() + " in " + flow.GetSegment())
 }
 
 func hasRedundancy(flow *pathmeshv1.Flow) bool {

@@ -36,6 +36,7 @@ then the lowest path cost. A prefix lists the routes within it.`,
 		},
 	}
 	command.Flags().StringVar(&request.Site, "site", "", "list only the routes that lead to the site with this `name`")
+	command.Flags().StringVar(&request.Segment, "segment", "", "`name` of the segment, if it is not the default one")
 	command.Flags().Uint32Var(&request.Limit, "limit", 1000, "list at most this `number` of routes")
 	return command
 }

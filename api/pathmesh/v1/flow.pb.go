@@ -181,7 +181,10 @@ type OpenFlowRequest struct {
 	RateBps uint64 `protobuf:"varint,6,opt,name=rate_bps,json=rateBps,proto3" json:"rate_bps,omitempty"`
 	// The flow expires this long after the last OpenFlow or SetFlowRate. Default
 	// 300, maximum 86400. On StreamFlows the default is no lease.
-	LeaseSeconds  uint32 `protobuf:"varint,7,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
+	LeaseSeconds uint32 `protobuf:"varint,7,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
+	// The name of a segment that both sites have. Empty means the default segment. It selects the routes and the
+	// policies, and equal tuples in two segments are two flows.
+	Segment       string `protobuf:"bytes,8,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +266,13 @@ func (x *OpenFlowRequest) GetLeaseSeconds() uint32 {
 		return x.LeaseSeconds
 	}
 	return 0
+}
+
+func (x *OpenFlowRequest) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
 }
 
 type OpenFlowResponse struct {
@@ -512,7 +522,9 @@ type Flow struct {
 	// The policy's priority, 0 (highest) to 7, which selects the flow's rate limit.
 	Priority uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	// ListFlows and ExplainFlow only: what the second path has cost and saved at this gateway. Absent if nothing was counted.
-	Copies        *CopyCounters `protobuf:"bytes,10,opt,name=copies,proto3" json:"copies,omitempty"`
+	Copies *CopyCounters `protobuf:"bytes,10,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Empty for the default segment.
+	Segment       string `protobuf:"bytes,11,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +627,13 @@ func (x *Flow) GetCopies() *CopyCounters {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *Flow) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
 }
 
 type Decision struct {
@@ -858,7 +877,9 @@ type ListFlowsRequest struct {
 	// Default and maximum 1000.
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The next_page_token of the previous response.
-	PageToken     uint32 `protobuf:"varint,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken uint32 `protobuf:"varint,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Optional filter: the name of a segment, such as "default".
+	Segment       string `protobuf:"bytes,5,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +940,13 @@ func (x *ListFlowsRequest) GetPageToken() uint32 {
 		return x.PageToken
 	}
 	return 0
+}
+
+func (x *ListFlowsRequest) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
 }
 
 type ListFlowsResponse struct {
@@ -2056,7 +2084,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\tFiveTuple\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"\xd9\x01\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"\xf3\x01\n" +
 	"\x0fOpenFlowRequest\x12,\n" +
 	"\x05tuple\x18\x01 \x01(\v2\x16.pathmesh.v1.FiveTupleR\x05tuple\x12\x12\n" +
 	"\x04dscp\x18\x02 \x01(\rR\x04dscp\x12\x16\n" +
@@ -2064,7 +2092,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x18\n" +
 	"\aservice\x18\x05 \x01(\tR\aservice\x12\x19\n" +
 	"\brate_bps\x18\x06 \x01(\x04R\arateBps\x12#\n" +
-	"\rlease_seconds\x18\a \x01(\rR\fleaseSeconds\"9\n" +
+	"\rlease_seconds\x18\a \x01(\rR\fleaseSeconds\x12\x18\n" +
+	"\asegment\x18\b \x01(\tR\asegment\"9\n" +
 	"\x10OpenFlowResponse\x12%\n" +
 	"\x04flow\x18\x01 \x01(\v2\x11.pathmesh.v1.FlowR\x04flow\"d\n" +
 	"\x12SetFlowRateRequest\x12\x0e\n" +
@@ -2075,7 +2104,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\v2\x11.pathmesh.v1.FlowR\x04flow\"\"\n" +
 	"\x10CloseFlowRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x13\n" +
-	"\x11CloseFlowResponse\"\xca\x02\n" +
+	"\x11CloseFlowResponse\"\xe4\x02\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x16\n" +
@@ -2087,7 +2116,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\bdecision\x18\b \x01(\v2\x15.pathmesh.v1.DecisionR\bdecision\x12\x1a\n" +
 	"\bpriority\x18\t \x01(\rR\bpriority\x121\n" +
 	"\x06copies\x18\n" +
-	" \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\"\xd4\x02\n" +
+	" \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\x12\x18\n" +
+	"\asegment\x18\v \x01(\tR\asegment\"\xd4\x02\n" +
 	"\bDecision\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -2112,13 +2142,14 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"closeCause\x12!\n" +
 	"\fsuccessor_id\x18\a \x01(\x04R\vsuccessorId\x12C\n" +
 	"\x14previous_second_path\x18\b \x01(\v2\x11.pathmesh.v1.PathR\x12previousSecondPath\x12=\n" +
-	"\x1bprevious_second_path_paused\x18\t \x01(\bR\x18previousSecondPathPaused\"z\n" +
+	"\x1bprevious_second_path_paused\x18\t \x01(\bR\x18previousSecondPathPaused\"\x94\x01\n" +
 	"\x10ListFlowsRequest\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\rR\tpageToken\"\x85\x01\n" +
+	"page_token\x18\x04 \x01(\rR\tpageToken\x12\x18\n" +
+	"\asegment\x18\x05 \x01(\tR\asegment\"\x85\x01\n" +
 	"\x11ListFlowsResponse\x12'\n" +
 	"\x05flows\x18\x01 \x03(\v2\x11.pathmesh.v1.FlowR\x05flows\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\rR\rnextPageToken\x12\x1f\n" +

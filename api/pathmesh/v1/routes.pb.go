@@ -29,7 +29,9 @@ type ListRoutesRequest struct {
 	// Selects only the routes that lead to this site.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// The maximum number of routes in the response. The default is 1,000, and the maximum 100,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The name of a segment of the gateway's site. Empty means the default segment.
+	Segment       string `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *ListRoutesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRoutesRequest) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
 }
 
 type ListRoutesResponse struct {
@@ -401,11 +410,12 @@ var File_pathmesh_v1_routes_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_routes_proto_rawDesc = "" +
 	"\n" +
-	"\x18pathmesh/v1/routes.proto\x12\vpathmesh.v1\"_\n" +
+	"\x18pathmesh/v1/routes.proto\x12\vpathmesh.v1\"y\n" +
 	"\x11ListRoutesRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xec\x02\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\asegment\x18\x04 \x01(\tR\asegment\"\xec\x02\n" +
 	"\x12ListRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.pathmesh.v1.RouteR\x06routes\x12.\n" +
 	"\x13omitted_route_count\x18\x02 \x01(\rR\x11omittedRouteCount\x12%\n" +

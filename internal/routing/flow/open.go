@@ -41,6 +41,9 @@ type Request struct {
 	Classify Classifier
 }
 
+// GetKey returns the key of the request's tuple in its segment.
+func (r *Request) GetKey() TupleKey { return NewTupleKey(r.Tuple).InSegment(r.Segment) }
+
 // Open adds a flow and returns its state. If the decision's reason is ReasonPending, an
 // EventDecided or EventClosed follows. A refused flow is not in the table. If the tuple is
 // already open, Open returns that flow, which may be inbound, and renews it if it is owned.
@@ -48,7 +51,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	if err := t.validateRequest(&request); err != nil {
 		return Info{}, err
 	}
-	tuple := NewTupleKey(request.Tuple).InSegment(request.Segment)
+	tuple := request.GetKey()
 	var existing *Flow
 	if !tuple.IsZero() {
 		existing = t.FindByKey(tuple)

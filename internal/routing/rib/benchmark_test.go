@@ -90,7 +90,7 @@ func BenchmarkWithdrawal(b *testing.B) {
 func BenchmarkRebuild(b *testing.B) {
 	base, routes := newLargeRIB(b)
 	for b.Loop() {
-		routes.Preview(base, mesh.DefaultSegment)
+		routes.Preview(base)
 	}
 }
 

@@ -113,11 +113,11 @@ func (r *RIB) Table(segment mesh.SegmentID) *Table {
 	return cmp.Or(tables.bySegment[segment], tables.empty)
 }
 
-// Preview returns the table that segment would have under next, with the current announcements.
-func (r *RIB) Preview(next *config.Config, segment mesh.SegmentID) *Table {
+// Preview returns a function like Table for the tables under next, with the current announcements.
+func (r *RIB) Preview(next *config.Config) func(mesh.SegmentID) *Table {
 	previewed := &RIB{site: r.site, config: next, announcements: r.announcements}
 	previewed.rebuildTables()
-	return previewed.Table(segment)
+	return previewed.Table
 }
 
 // CountRoutes returns how many of the routes of origin are in use.

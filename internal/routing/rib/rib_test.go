@@ -153,7 +153,7 @@ func TestTablesFollowAnnouncementsAndEdits(t *testing.T) {
 				if next, err := model.config.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, text)}); err == nil {
 					earlierModel, earlierTable := model, actual.Table(mesh.DefaultSegment)
 					model.config = next
-					model.checkTable(r, mesh.DefaultSegment, actual.Preview(next, mesh.DefaultSegment))
+					model.checkTable(r, mesh.DefaultSegment, actual.Preview(next)(mesh.DefaultSegment))
 					actual.SetConfig(next)
 					earlierModel.checkTable(r, mesh.DefaultSegment, earlierTable) // A reader may still hold it.
 				}

@@ -84,13 +84,15 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 // countEndedFlows visits the flow table in bounded steps. After an error its result must not be used.
 func (s *configService) countEndedFlows(ctx context.Context, next *config.Config) (*endedFlows, error) {
 	ended, cursor := &endedFlows{denied: map[impactKey]int{}, unrouted: map[impactKey]int{}, owned: map[impactKey]int{}}, 0
-	var active, nextRoutes *rib.Table
+	var getNextRoutes func(mesh.SegmentID) *rib.Table
 	scanFlows := func(_ mesh.Time, g *gateway.Gateway) error {
-		if active == nil {
-			active, nextRoutes = g.RouteTable(), g.Routes().Preview(next, mesh.DefaultSegment)
+		if getNextRoutes == nil {
+			getNextRoutes = g.Routes().Preview(next)
 		}
 		cursor = g.Flows().Scan(cursor, func(live *flow.Flow) bool {
-			info, denial := live.Info(), g.Flows().FindDenial(nextRoutes, live)
+			info := live.Info()
+			active, nextRoutes := g.Routes().Table(info.Segment), getNextRoutes(info.Segment)
+			denial := g.Flows().FindDenial(nextRoutes, live)
 			key := impactKey{active.ResolvePolicy(s.localSite, info.Policy).Name, info.Decision.Path}
 			if denial != nil && key.path.Site != 0 {
 				ended.denied[impactKey{denial.Name, key.path}]++

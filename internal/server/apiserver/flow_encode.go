@@ -85,6 +85,9 @@ func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmesh
 	if service := e.config.Service(info.Service); service != nil {
 		message.Service = service.Name
 	}
+	if info.Segment != mesh.DefaultSegment {
+		message.Segment = e.config.SegmentName(info.Segment)
+	}
 	if !info.Tuple.IsZero() {
 		tuple := info.Tuple.FiveTuple()
 		message.Tuple = &storage.tuple

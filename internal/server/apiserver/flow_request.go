@@ -12,6 +12,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -57,15 +58,38 @@ func parseRequestTuple(message *pathmeshv1.OpenFlowRequest) (tuple parsedTuple) 
 	return tuple
 }
 
+func findSegmentID(active *config.Config, name string) (mesh.SegmentID, error) {
+	if segment, exists := active.SegmentByName(name); exists {
+		return segment, nil
+	}
+	return 0, newUnknownNameError(active, "segment", name)
+}
+
+// findSegmentRoutes returns the table of the segment with name, which the local site must have.
+func findSegmentRoutes(g *gateway.Gateway, localSite mesh.SiteID, name string) (*rib.Table, error) {
+	if name == "" {
+		return g.RouteTable(), nil
+	}
+	segment, err := findSegmentID(g.Config(), name)
+	if err == nil && !g.Config().HasSegment(localSite, segment) {
+		err = newUnknownNameError(g.Config(), "segment of this site", name)
+	}
+	return g.Routes().Table(segment), err
+}
+
 // resolveOpenRequest resolves the names of message, given the result of parseRequestTuple. It does not set the lease.
 func resolveOpenRequest(
-	active *rib.Table, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
+	g *gateway.Gateway, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
 ) (request flow.Request, err error) {
 	if tuple.err != nil {
 		return request, tuple.err
 	}
-	request.Rate, request.Tuple = units.Rate(message.GetRateBps()), tuple.value
-	if request.Policy, err = resolvePolicy(active.Config, origin, message, request.Tuple); err != nil {
+	active, err := findSegmentRoutes(g, origin, message.GetSegment())
+	if err != nil {
+		return request, err
+	}
+	request.Segment, request.Rate, request.Tuple = active.Segment, units.Rate(message.GetRateBps()), tuple.value
+	if request.Policy, err = resolvePolicy(active, origin, message, request.Tuple); err != nil {
 		return request, err
 	}
 	request.FollowsRoute = message.GetSite() == "" && message.GetService() == ""
@@ -80,7 +104,7 @@ func newClassifier(origin mesh.SiteID, request *pathmeshv1.OpenFlowRequest, tupl
 	return func(active *rib.Table) (mesh.Destination, *policy.Policy) {
 		message := &pathmeshv1.OpenFlowRequest{Dscp: dscp, Policy: policyName, Site: siteName, Service: serviceName}
 		destination, _ := resolveDestination(active, message, tuple.Destination.Addr())
-		flowPolicy, err := resolvePolicy(active.Config, origin, message, tuple)
+		flowPolicy, err := resolvePolicy(active, origin, message, tuple)
 		if err != nil {
 			flowPolicy = active.Policies.Default()
 		}
@@ -90,13 +114,13 @@ func newClassifier(origin mesh.SiteID, request *pathmeshv1.OpenFlowRequest, tupl
 
 // resolvePolicy ignores the name of a policy that does not apply at origin, so that limiting a policy fails no client elsewhere.
 func resolvePolicy(
-	active *config.Config, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple,
+	active *rib.Table, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple,
 ) (*policy.Policy, error) {
 	if message.GetDscp() > uint32(policy.MaxDSCP) {
 		return nil, newInvalidArgumentf("dscp %d exceeds the maximum of %d", message.GetDscp(), policy.MaxDSCP)
 	}
 	if message.GetPolicy() != "" {
-		named, err := findPolicy(active, message.GetPolicy())
+		named, err := findPolicy(active.Config, message.GetPolicy())
 		if err != nil || named.AppliesAt(active.Site(origin).Origin()) {
 			return named, err
 		}
@@ -127,12 +151,12 @@ func resolveDestination(active *rib.Table, message *pathmeshv1.OpenFlowRequest, 
 		return mesh.Destination{}, newInvalidArgumentf("both site and service are set, expected at most one")
 	case message.GetSite() != "":
 		site, err := findSiteID(active.Config, message.GetSite())
+		if err == nil && active.Segment != mesh.DefaultSegment && !active.Site(site).ListsSegment(active.Segment) {
+			return mesh.Destination{}, newSegmentError(active, "site", message.GetSite())
+		}
 		return mesh.Destination{Site: site}, err
 	case message.GetService() != "":
-		if service := active.ServiceByName(message.GetService()); service != nil {
-			return mesh.Destination{Service: service.ID}, nil
-		}
-		return mesh.Destination{}, newUnknownNameError(active.Config, "service", message.GetService())
+		return resolveService(active, message.GetService(), address)
 	case !address.IsValid():
 		return mesh.Destination{}, newInvalidArgumentf("the flow has no destination, expected a site, a service or a tuple")
 	}
@@ -141,6 +165,30 @@ func resolveDestination(active *rib.Table, message *pathmeshv1.OpenFlowRequest, 
 	}
 	return mesh.Destination{},
 		connect.NewError(connect.CodeNotFound, fmt.Errorf("no prefix of configuration version %d contains %v", active.Version, address))
+}
+
+// resolveService requires the tuple of a flow to a shared service to name that service, because the policies that allow it judge the tuple.
+func resolveService(active *rib.Table, name string, address netip.Addr) (mesh.Destination, error) {
+	service := active.ServiceByName(name)
+	if service == nil {
+		return mesh.Destination{}, newUnknownNameError(active.Config, "service", name)
+	}
+	destination := mesh.Destination{Service: service.ID}
+	if service.Segment == active.Segment {
+		return destination, nil
+	}
+	if !service.IsSharedWith(active.Segment) {
+		return mesh.Destination{}, newSegmentError(active, "service", name)
+	}
+	if routed, _ := active.LookupDestination(address); routed != destination {
+		return mesh.Destination{}, newInvalidArgumentf("service %q is in another segment, so the flow needs a tuple with its address", service.Name)
+	}
+	return destination, nil
+}
+
+func newSegmentError(active *rib.Table, kind, name string) error {
+	return connect.NewError(connect.CodeNotFound,
+		fmt.Errorf("%s %.128q is not in segment %q in configuration version %d", kind, name, active.SegmentName(active.Segment), active.Version))
 }
 
 func parseTuple(message *pathmeshv1.FiveTuple) (tuple policy.FiveTuple, err error) {

@@ -112,7 +112,7 @@ func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-ch
 func (s *flowService) openFlow(
 	now mesh.Time, g *gateway.Gateway, holder *flowSubscriber, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
 ) (flow.Info, error) {
-	request, err := resolveOpenRequest(g.RouteTable(), s.localSite, message, tuple)
+	request, err := resolveOpenRequest(g, s.localSite, message, tuple)
 	if err != nil && connect.CodeOf(err) == connect.CodeNotFound && g.ConfigPlane().State() == replication.StateCatchingUp {
 		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is catching up, and %w", errors.Unwrap(err)))
 	}
@@ -129,7 +129,7 @@ func (s *flowService) openFlow(
 	}
 	var previousClient flow.ClientID
 	if holder != nil && len(s.subscribers) > 1 && message.GetTuple() != nil {
-		previousClient = getClient(g.Flows().FindByTuple(request.Tuple))
+		previousClient = getClient(g.Flows().FindByKey(request.GetKey()))
 	}
 	info, err := g.Flows().Open(now, request)
 	if err == nil && holder != nil && !info.Inbound {
@@ -222,8 +222,9 @@ const maxBatchesPerPage = 4
 
 // flowFilter selects flows. A zero field matches every flow.
 type flowFilter struct {
-	policy *policy.Policy
-	site   mesh.SiteID
+	policy  *policy.Policy
+	site    mesh.SiteID
+	segment *mesh.SegmentID
 }
 
 func resolveFlowFilter(active *config.Config, request *pathmeshv1.ListFlowsRequest) (filter flowFilter, err error) {
@@ -233,9 +234,14 @@ func resolveFlowFilter(active *config.Config, request *pathmeshv1.ListFlowsReque
 	if request.GetSite() != "" && err == nil {
 		filter.site, err = findSiteID(active, request.GetSite())
 	}
+	if request.GetSegment() != "" && err == nil {
+		filter.segment = new(mesh.SegmentID)
+		*filter.segment, err = findSegmentID(active, request.GetSegment())
+	}
 	return filter, err
 }
 
 func (f flowFilter) matches(info *flow.Info) bool {
-	return (f.policy == nil || f.policy.ID == info.Policy) && (f.site == 0 || f.site == info.Decision.Path.Site)
+	return (f.policy == nil || f.policy.ID == info.Policy) && (f.site == 0 || f.site == info.Decision.Path.Site) &&
+		(f.segment == nil || *f.segment == info.Segment)
 }

@@ -20,6 +20,7 @@ import (
 
 // explainSubject is a flow to explain.
 type explainSubject struct {
+	segment     mesh.SegmentID
 	destination mesh.Destination
 	address     netip.Addr // of the remote host; invalid without a tuple
 	policy      *policy.Policy
@@ -57,18 +58,18 @@ func (s *StatusService) ExplainFlow(
 func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest) (explainSubject, error) {
 	liveFlow := g.Flows().Find(flow.ID(request.GetFlowId()))
 	if request.GetRequest() != nil {
-		described, err := resolveOpenRequest(g.RouteTable(), s.localSite, request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
+		described, err := resolveOpenRequest(g, s.localSite, request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
 		if err != nil {
 			return explainSubject{}, err
 		}
 		if described.Destination.Site == s.localSite {
 			return explainSubject{}, newInvalidArgumentf("the destination is this gateway's own site, expected a remote one")
 		}
-		liveFlow = g.Flows().FindByTuple(described.Tuple)
+		liveFlow = g.Flows().FindByKey(described.GetKey())
 		if liveFlow == nil {
-			denial := g.Config().FindDenial(s.localSite, described.Policy.ID, described.Tuple)
+			denial := g.Config().FindDenialInSegment(described.Segment, s.localSite, described.Policy.ID, described.Tuple)
 			subject := explainSubject{destination: described.Destination, policy: cmp.Or(denial, described.Policy), isDenied: denial != nil}
-			subject.address = described.Tuple.Destination.Addr()
+			subject.segment, subject.address = described.Segment, described.Tuple.Destination.Addr()
 			return subject, nil
 		}
 	}
@@ -78,7 +79,7 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 	}
 	if group := liveFlow.Group(); group != nil {
 		address := liveFlow.Info().Tuple.FiveTuple().Destination.Addr()
-		return explainSubject{destination: group.Destination, address: address, policy: group.Policy, liveFlow: liveFlow}, nil
+		return explainSubject{segment: group.Segment, destination: group.Destination, address: address, policy: group.Policy, liveFlow: liveFlow}, nil
 	}
 	info, policies := liveFlow.Info(), g.Config().Policies
 	if !info.Inbound {

@@ -37,9 +37,10 @@ func (s *StatusService) ListRoutes(ctx context.Context, request *pathmeshv1.List
 	}
 	var table *rib.Table
 	var response *pathmeshv1.ListRoutesResponse
-	if err := callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
-		table, response = g.RouteTable(), encodeRouteCounts(g)
-		return nil
+	if err := callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) (err error) {
+		response = encodeRouteCounts(g)
+		table, err = findSegmentRoutes(g, s.localSite, request.Segment)
+		return err
 	}); err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (s *StatusService) ListRoutes(ctx context.Context, request *pathmeshv1.List
 	for chunk := range slices.Chunk(prefixes, routesPerCall) {
 		if err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 			for _, prefix := range chunk {
-				if route := encodeRoute(now, g, prefix, g.Config().Policies.Default()); route != nil {
+				if route := encodeRoute(now, g, rib.Route{Prefix: prefix, Segment: table.Segment}, g.Config().Policies.Default()); route != nil {
 					response.Routes = append(response.Routes, route)
 				}
 			}
@@ -105,9 +106,9 @@ func selectPrefixes(
 	return prefixes, nil
 }
 
-// encodeRoute returns nil if prefix has no route. The exclusions are those for a new flow of flowPolicy.
-func encodeRoute(now mesh.Time, g *gateway.Gateway, prefix netip.Prefix, flowPolicy *policy.Policy) *pathmeshv1.Route {
-	table := g.RouteTable()
+// encodeRoute returns nil if selected does not exist. The exclusions are those for a new flow of flowPolicy.
+func encodeRoute(now mesh.Time, g *gateway.Gateway, selected rib.Route, flowPolicy *policy.Policy) *pathmeshv1.Route {
+	table, prefix := g.Routes().Table(selected.Segment), selected.Prefix
 	destination, exists := table.GetRoute(prefix)
 	if !exists {
 		return nil
@@ -116,8 +117,8 @@ func encodeRoute(now mesh.Time, g *gateway.Gateway, prefix netip.Prefix, flowPol
 	if service := table.Service(destination.Service); service != nil {
 		route.Service = service.Name
 	}
-	staticDestination, _ := table.StaticRoutes().Get(prefix)
-	staticSites, announcingSites := table.ListDestinationSites(staticDestination), g.Routes().ListAnnouncingSites(rib.Route{Prefix: prefix})
+	staticDestination, _ := table.SegmentRoutes(selected.Segment).Get(prefix)
+	staticSites, announcingSites := table.ListDestinationSites(staticDestination), g.Routes().ListAnnouncingSites(selected)
 	for _, status := range g.ExplainSites(now, destination, flowPolicy) {
 		route.Sites = append(route.Sites, &pathmeshv1.RouteSite{
 			Site: table.Site(status.Site).Name, Preference: uint32(status.Preference), Exclusion: siteExclusions[status.Verdict],
@@ -129,7 +130,7 @@ func encodeRoute(now mesh.Time, g *gateway.Gateway, prefix netip.Prefix, flowPol
 
 // explainRoute adds the route of subject to response, and tells a site with a lower preference from one that has withdrawn.
 func explainRoute(now mesh.Time, g *gateway.Gateway, subject explainSubject, response *pathmeshv1.ExplainFlowResponse) {
-	table := g.RouteTable()
+	table := g.Routes().Table(subject.segment)
 	if service := table.Service(subject.destination.Service); service != nil && service.IsImplicit() {
 		response.Destination = strings.Join(table.ListSiteNames(service.Sites), " or ")
 	}
@@ -137,7 +138,7 @@ func explainRoute(now mesh.Time, g *gateway.Gateway, subject explainSubject, res
 		return
 	}
 	if prefix, destination := table.FindRoute(subject.address); prefix.IsValid() && destination == subject.destination {
-		response.Route = encodeRoute(now, g, prefix, subject.policy)
+		response.Route = encodeRoute(now, g, rib.Route{Prefix: prefix, Segment: subject.segment}, subject.policy)
 	}
 	for _, status := range g.ExplainSites(now, subject.destination, subject.policy) {
 		for _, candidate := range response.Candidates {
