@@ -103,7 +103,7 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 func (t *Table) handleAnswer(now mesh.Time, answer *pathgroup.Answer, group *Group) {
 	switch flow := t.pending.byTuple[TupleKey(answer.Key)]; {
 	case flow == nil || !flow.pending.isQuerying:
-	case t.setHolder(now, flow, group) && !answer.IsIncomplete && (!answer.HasLostState || group.Destination.Service == 0):
+	case t.setHolder(now, flow, group) && !answer.IsIncomplete && !answer.IsFormerSite && (!answer.HasLostState || group.Destination.Service == 0):
 		t.addArrival(now, arrival{kind: arrivalAnswer, flow: flow, group: group})
 	default:
 		flow.pending.isQuerying, flow.pending.mayBeHeld = false, answer.IsIncomplete || flow.pending.holder != nil

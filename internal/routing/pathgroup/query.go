@@ -23,6 +23,8 @@ type Answer struct {
 	Cookie    uint64
 	// HasLostState means that a site may have forgotten the connection. IsIncomplete means that a site did not answer in time.
 	HasLostState, IsIncomplete bool
+	// IsFormerSite means that only a site which the group has left knows the connection.
+	IsFormerSite bool
 
 	handle Handle
 }
@@ -30,6 +32,7 @@ type Answer struct {
 type query struct {
 	answer          Answer
 	deadline        mesh.Time
+	holderSites     []mesh.SiteID // those that have named a group
 	unansweredSites []mesh.SiteID // empty once it has ended
 }
 
@@ -102,7 +105,7 @@ func (t *Table) endQuery(now mesh.Time, ended *query) {
 	delete(t.queries.byKey, ended.answer.Key)
 	group := t.FindGroup(now, ended.answer.handle)
 	if group != nil {
-		ended.answer.Site = group.Site()
+		ended.answer.Site, ended.answer.IsFormerSite = group.Site(), !slices.Contains(ended.holderSites, group.Site())
 	}
 	t.emitEvent(now, Event{Kind: EventAnswered, Group: group, Answer: &ended.answer})
 }
@@ -140,7 +143,7 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		}
 		var group *Group
 		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
-			group = t.learnGroup(now, site, &records[index-1])
+			group, asked.holderSites = t.learnGroup(now, site, &records[index-1]), append(asked.holderSites, site)
 		}
 		asked.unansweredSites = slices.DeleteFunc(asked.unansweredSites, func(other mesh.SiteID) bool { return other == site })
 		t.getSiteState(site).hasNoOrphans = record.Answer.HasNoOrphans
