@@ -137,7 +137,7 @@ func (t *Table) decideFlow(now mesh.Time, flow *Flow, kind EventKind) (info Info
 	if open.holder != nil {
 		if isConfirmed, mustWait := t.confirmHolder(now, open.holder); isConfirmed {
 			open.key.urgency = mesh.Urgent
-			return t.completeOpen(now, flow, open.holder.Group, Event{Kind: kind, IsRestored: true}, 0), true
+			return t.completeOpen(now, flow, open.holder.Group, Event{Kind: kind, IsRestored: true}, t.getRoundTripAge(now, open.holder)), true
 		} else if mustWait {
 			return Info{}, false
 		}

@@ -146,6 +146,14 @@ func (t *Table) confirmHolder(now mesh.Time, group *Group) (isConfirmed, mustWai
 	return err == nil, errors.Is(err, pathgroup.ErrNoRoundTrip) && now.Sub(group.testTime) < holderTestTimeout
 }
 
+// getRoundTripAge returns the age of the oldest of the last round trips on the paths of group.
+func (t *Table) getRoundTripAge(now mesh.Time, group *Group) (age time.Duration) {
+	for path := range group.Paths.ListFlowPaths() {
+		age = max(age, now.Sub(t.options.Selector.GetEvidence(now, path).RoundTripTime))
+	}
+	return age
+}
+
 // restoreFlow puts a pending flow in the group that the remote site holds it in. That is no decision, so it needs no measurement.
 func (t *Table) restoreFlow(now mesh.Time, flow *Flow, group *Group) {
 	if flow.pending == nil {

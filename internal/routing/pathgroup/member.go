@@ -74,30 +74,6 @@ func (m *Member) getMemberKey() memberKey {
 	return memberKey{m.group.Site(), m.ID}
 }
 
-// memberIndex finds members. If several have one tuple, byTuple has the newest.
-type memberIndex struct {
-	byID    map[memberKey]*Member
-	byTuple map[mesh.ConnectionKey]*Member
-}
-
-func newMemberIndex() memberIndex {
-	return memberIndex{byID: make(map[memberKey]*Member), byTuple: make(map[mesh.ConnectionKey]*Member)}
-}
-
-func (x *memberIndex) addMember(member *Member) {
-	x.byID[member.getMemberKey()] = member
-	if !member.Key.IsZero() {
-		x.byTuple[member.Key] = member
-	}
-}
-
-func (x *memberIndex) removeMember(member *Member) {
-	delete(x.byID, member.getMemberKey())
-	if !member.Key.IsZero() && x.byTuple[member.Key] == member {
-		delete(x.byTuple, member.Key)
-	}
-}
-
 // AllocateMemberID returns an ID for AddMember. A flow has it while it still waits for its group.
 func (t *Table) AllocateMemberID() MemberID {
 	for t.lastMemberID++; t.FindMember(t.lastMemberID) != nil; {
@@ -109,7 +85,7 @@ func (t *Table) AllocateMemberID() MemberID {
 // AddMember adds a flow with the ID, Key, Rate and Attachment of description to an owned group. The group must be the result of OpenGroup
 // or Directory.JoinGroup at now, or that of a query for the flow's tuple.
 func (t *Table) AddMember(now mesh.Time, group *Group, description Member, urgency mesh.Urgency) (*Member, error) {
-	if len(t.members.byID) >= t.options.MaxMembers {
+	if t.members.count >= t.options.MaxMembers {
 		return nil, fmt.Errorf("%w: the limit is %d owned members", ErrTableFull, t.options.MaxMembers)
 	}
 	member := &Member{ID: description.ID, Key: description.Key, Rate: description.Rate, Attachment: description.Attachment}
@@ -126,19 +102,19 @@ func (t *Table) AddMember(now mesh.Time, group *Group, description Member, urgen
 }
 
 // FindMember returns the owned member with id, or nil.
-func (t *Table) FindMember(id MemberID) *Member { return t.members.byID[memberKey{id: id}] }
+func (t *Table) FindMember(id MemberID) *Member { return t.members.findMember(memberKey{id: id}) }
 
 // FindMemberByTuple returns the owned member with key, or else the inbound one, or nil.
 func (t *Table) FindMemberByTuple(key mesh.ConnectionKey) *Member {
-	if member := t.members.byTuple[key]; member != nil {
+	if member := t.members.findTuple(key); member != nil {
 		return member
 	}
-	return t.inboundMembers.byTuple[key]
+	return t.inboundMembers.findTuple(key)
 }
 
 // CountMembers returns the numbers of owned and of inbound members.
 func (t *Table) CountMembers() (ownedCount, inboundCount int) {
-	return len(t.members.byID), len(t.inboundMembers.byID)
+	return t.members.count, t.inboundMembers.count
 }
 
 // SetMemberRate changes the rate of an owned member. The remote site learns only of a change of its four highest bits.

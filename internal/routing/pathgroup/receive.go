@@ -156,7 +156,7 @@ func (t *Table) applyRecord(now mesh.Time, site mesh.SiteID, sequence uint64, re
 		}
 	case wire.RecordLeave:
 		state.removalSequence = max(state.removalSequence, sequence)
-		if member := t.inboundMembers.byID[memberKey{site, MemberID(record.MemberID)}]; member != nil {
+		if member := t.inboundMembers.findMember(memberKey{site, MemberID(record.MemberID)}); member != nil {
 			t.dropMember(now, member, CauseClosed)
 		}
 	case wire.RecordDeny:
@@ -223,7 +223,7 @@ func (t *Table) applyGroup(now mesh.Time, site mesh.SiteID, sequence uint64, rec
 }
 
 func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, record *wire.GroupRecord) bool {
-	state, member := t.getSiteState(site), t.inboundMembers.byID[memberKey{site, MemberID(record.MemberID)}]
+	state, member := t.getSiteState(site), t.inboundMembers.findMember(memberKey{site, MemberID(record.MemberID)})
 	mirror, parent := t.findMirror(now, site, record.Label), t.findMirror(now, site, record.Member.Parent)
 	switch {
 	case member != nil && sequence < member.recordSequence:
@@ -258,10 +258,10 @@ func (t *Table) addInboundMember(now mesh.Time, mirror *Group, sequence uint64, 
 		record.Key = mesh.ConnectionKey{}
 	}
 	// A client opens its tuple again after a reboot, under another ID.
-	if orphan := t.inboundMembers.byTuple[record.Key]; orphan != nil && orphan.recordSequence == 0 && orphan.group.Site() == mirror.Site() {
+	if orphan := t.inboundMembers.findTuple(record.Key); orphan != nil && orphan.recordSequence == 0 && orphan.group.Site() == mirror.Site() {
 		t.dropMember(now, orphan, CauseExpired)
 	}
-	if state.inboundCount >= siteShareFactor*(t.options.MaxMembers-len(t.inboundMembers.byID)) {
+	if state.inboundCount >= siteShareFactor*(t.options.MaxMembers-t.inboundMembers.count) {
 		refusal := &notice{kind: wire.RecordDeny, memberID: MemberID(record.MemberID), isTableFull: true}
 		t.outbox.enqueueChange(now, mirror.Site(), refusal, mesh.Routine)
 		return

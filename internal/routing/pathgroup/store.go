@@ -3,6 +3,7 @@ package pathgroup
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -56,7 +57,7 @@ type store struct {
 
 // openStore returns the store in memory, and the contents of its used slots.
 func openStore(memory mesh.RuntimeMemory) (s *store, contents []slotContent) {
-	s = &store{memory: memory, blocks: memory.ListBlocks()}
+	s = &store{memory: memory, blocks: slices.Clone(memory.ListBlocks())}
 	defer func() { s.doubtFlag = &s.getSlot(doubtSlot)[0] }()
 	if len(s.blocks) == 0 {
 		s.addBlock()
@@ -83,7 +84,7 @@ func (s *store) getSlot(index uint32) *[slotSize]byte {
 
 func (s *store) addBlock() {
 	firstIndex := uint32(max(len(s.blocks)*slotsPerBlock, doubtSlot+1))
-	s.blocks = append(s.blocks[:len(s.blocks):len(s.blocks)], s.memory.AddBlock())
+	s.blocks = append(s.blocks, s.memory.AddBlock())
 	for index := uint32(len(s.blocks)*slotsPerBlock) - 1; index >= firstIndex; index-- {
 		s.freeSlots = append(s.freeSlots, index)
 	}
