@@ -27,6 +27,8 @@ const (
 	// reviewInterval is the time between two reviews of one site. Advance looks for due ones every reviewStepInterval.
 	reviewInterval     = time.Second
 	reviewStepInterval = 100 * time.Millisecond
+	// restartIntervalPerBinding keeps the work for one site's restarts to a few percent of the time.
+	restartIntervalPerBinding = 20 * time.Microsecond
 )
 
 // Transport sends messages in the sessions with other sites.
@@ -73,9 +75,10 @@ type Adapter struct {
 // peer is the state for one site with wire version 3.
 type peer struct {
 	*Adapter
-	site       mesh.SiteID
-	peerNonce  uint32 // 0 if unknown
-	reviewTime mesh.Time
+	site            mesh.SiteID
+	peerNonce       uint32 // 0 if unknown
+	reviewTime      mesh.Time
+	nextRestartTime mesh.Time // see observeMessage
 
 	sendState
 	outboundState
@@ -148,13 +151,12 @@ func (a *Adapter) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, mess
 	case wire.MessageFlowUpdate:
 		header, records, err := wire.ParseFlowUpdate(message, a.flowRecords[:0])
 		// A gateway that resumes from a pause would otherwise replay, within milliseconds, every move that it missed (P5).
-		if a.flowRecords = records; err == nil && now.Sub(arrivalTime) < maxQueueTime {
-			p.observeMessage(now, path, header.BootNonce)
+		if a.flowRecords = records; err == nil && now.Sub(arrivalTime) < maxQueueTime &&
+			!slices.ContainsFunc(records, lacksDecision) && p.observeMessage(now, path, header.BootNonce) {
 			p.handleUpdate(now, path, &header, records)
 		}
 	case wire.MessageFlowAck:
-		if ack, err := wire.ParseFlowAck(message); err == nil {
-			p.observeMessage(now, path, ack.BootNonce)
+		if ack, err := wire.ParseFlowAck(message); err == nil && p.observeMessage(now, path, ack.BootNonce) {
 			p.handleAck(now, &ack)
 		}
 	}
@@ -162,13 +164,19 @@ func (a *Adapter) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, mess
 }
 
 // observeMessage detects a restart that the transport has not reported, because it had forgotten the site.
-func (p *peer) observeMessage(now mesh.Time, path mesh.Path, bootNonce uint32) {
+// It returns false if the message must be dropped, because the site claims restarts faster than they can be served.
+func (p *peer) observeMessage(now mesh.Time, path mesh.Path, bootNonce uint32) bool {
 	if p.peerNonce != 0 && p.peerNonce != bootNonce {
+		if now < p.nextRestartTime {
+			return false
+		}
+		p.nextRestartTime = now.Add(time.Duration(len(p.outbound)+len(p.inbound)) * restartIntervalPerBinding)
 		p.table.HandlePeerRestart(now, p.site)
 		p.HandlePeerRestart(now, p.site)
 	}
 	p.peerNonce, p.path = bootNonce, path
 	p.retryUpdates(now, func(update *sentUpdate) bool { return update.isToSilentSite })
+	return true
 }
 
 // HandlePeerRestart sends all owned bindings to the new process of site, and returns those that the previous one owned.

@@ -123,11 +123,38 @@ func TestIdleBindingsLastAndReturnAfterALongPartition(t *testing.T) {
 	p.expectMirrored(10, paths[0])
 }
 
+func TestClaimedRestartsAreRateLimited(t *testing.T) {
+	p := newPair(t, 1)
+	p.openGroup(1000)
+	var writer wire.FlowUpdateWriter
+	p.owner.sentCount = 0
+	for nonce := range uint32(1000) {
+		writer.Reset(wire.FlowUpdate{BootNonce: 1 + nonce, Sequence: 1})
+		p.owner.adapter.HandleMessage(p.Now, p.Now, paths[0], writer.Bytes())
+	}
+	if p.owner.sentCount > 30 {
+		t.Errorf("%d messages, expected only those for one restart", p.owner.sentCount)
+	}
+}
+
+func TestBindingWithoutDecisionIsDropped(t *testing.T) {
+	for reason, expectedCount := range map[mesh.Reason]int{mesh.ReasonWithinSLA: 1, mesh.ReasonPending: 0, mesh.ReasonDenied: 0} {
+		p := newPair(t, 1)
+		var writer wire.FlowUpdateWriter
+		writer.Reset(wire.FlowUpdate{BootNonce: 1, Sequence: 1})
+		writer.AppendRecord(&wire.FlowRecord{ID: 1, Decision: wire.FlowDecision{Reason: reason, Version: 1}})
+		p.owner.adapter.HandleMessage(p.Now, p.Now, paths[0], writer.Bytes())
+		if _, inboundCount := p.owner.Table.CountMembers(); inboundCount != expectedCount {
+			t.Errorf("reason %v: %d inbound members, expected %d", reason, inboundCount, expectedCount)
+		}
+	}
+}
+
 func FuzzHandleMessage(f *testing.F) {
 	var writer wire.FlowUpdateWriter
 	writer.Reset(wire.FlowUpdate{BootNonce: 1, Sequence: 1})
 	for kind := range wire.FlowDeny + 1 {
-		writer.AppendRecord(&wire.FlowRecord{Kind: kind, ID: 1, Tuple: wire.FlowTuple{Protocol: 6}, Decision: wire.FlowDecision{HasSecond: true}})
+		writer.AppendRecord(&wire.FlowRecord{Kind: kind, ID: 1, Tuple: wire.FlowTuple{Protocol: 6}, Decision: wire.FlowDecision{Reason: 1, HasSecond: true}})
 	}
 	f.Add(writer.Bytes())
 	f.Add(wire.AppendFlowAck(nil, wire.FlowAck{BootNonce: 1, Sequence: 1, RefusedRecords: []int{0, 9}, DeniedRecords: []int{1}}))

@@ -1,6 +1,8 @@
 package legacy
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -28,6 +30,12 @@ func encodeDecision(decision *wire.GroupDecision) wire.FlowDecision {
 		Path: paths.Primary, Second: paths.Second, HasSecond: paths.Second.Exists(),
 		Version: decision.Version, Reason: decision.Reason, Provisional: decision.IsProvisional,
 	}
+}
+
+// lacksDecision reports whether record would create a flow that has a path, and yet appears pending or refused.
+func lacksDecision(record wire.FlowRecord) bool {
+	pathlessReasons := []mesh.Reason{mesh.ReasonPending, mesh.ReasonUnreachable, mesh.ReasonShed, mesh.ReasonDenied}
+	return record.Kind < wire.FlowClose && slices.Contains(pathlessReasons, record.Decision.Reason)
 }
 
 // decodeState returns the group that a record of sender describes. Its epoch is always 0, because no packet of sender states one.
