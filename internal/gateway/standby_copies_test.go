@@ -231,3 +231,17 @@ func TestPeerWithoutStandbysGetsNoCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyOfASilentChooserExpires(t *testing.T) {
+	f := newStandbyFixture(t)
+	f.openStreams([]mesh.SiteID{2}, 100*units.Kbit, "session")
+	failUplinks(f.source, mpls)
+	f.waitForStandby(time.Second, "session", mesh.Path{Site: 2, Local: isp, Remote: isp})
+	failUplinks(f.source, mpls, isp, lte)
+	f.RunFor(mesh.MaxMeasurementAge)
+	for path, standbys := range f.planes[f.source.Site.ID-1].standbys {
+		if len(standbys) > 0 {
+			t.Errorf("path %+v has the standbys %+v, expected none after %v of silence", path, standbys, mesh.MaxMeasurementAge)
+		}
+	}
+}

@@ -73,13 +73,22 @@ func (c *checker) findStandbyAgeProblem(source mesh.SiteID, path mesh.Path, wind
 	return c.findDeliveryProblem(source, path, window, mesh.MaxMeasurementAge)
 }
 
-// mayHaveBeenDown reports whether the standby of period was impaired at some time from the start of period until endTime.
+// mayHaveBeenDown reports whether the standby of period was impaired, or a gateway at
+// its ends could not answer, at some time from the start of period until endTime.
 func (c *checker) mayHaveBeenDown(source mesh.SiteID, period groundtruth.StandbyPeriod, endTime time.Duration) bool {
+	interval := history.NewClosedInterval(period.Start, endTime)
+	for _, site := range []mesh.SiteID{source, period.Path.Site} {
+		for state := range c.model.ListProcessStates(site, interval) {
+			if state != history.ProcessRunning {
+				return true
+			}
+		}
+	}
 	healthyLatency := c.model.HealthyNetwork.MeasurePath(source, period.Path, underlay.EmptyQueues).Latency()
 	isImpaired := func(quality underlay.Quality) bool {
 		return quality.Loss() >= minDownLoss || quality.Latency() >= healthyLatency+minDownDelay
 	}
-	spans := groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(source, period.Path), history.NewClosedInterval(period.Start, endTime), isImpaired)
+	spans := groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(source, period.Path), interval, isImpaired)
 	return slices.ContainsFunc(spans, func(span groundtruth.Span[bool]) bool { return span.Class })
 }
 

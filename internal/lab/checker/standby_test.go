@@ -43,8 +43,9 @@ func TestWorkingStandbyIsReplacedOnceInADwellTime(t *testing.T) {
 		}
 	}
 	runPromiseCases(t, func(promises Promises) Verdict { return promises.Dwell }, map[string]promiseCase{
-		"after 30 s":  {record: record(50)},
-		"after 29 s":  {record: record(49), expectedDetail: "in place of one that worked"},
-		"it was down": {events: []string{"{at: 20500ms, action: fail, uplinks: {name: east-1, carrier: lte}}"}, record: record(22)},
+		"after 30 s":             {record: record(50)},
+		"after 29 s":             {record: record(49), expectedDetail: "in place of one that worked"},
+		"it was down":            {events: []string{"{at: 20500ms, action: fail, uplinks: {name: east-1, carrier: lte}}"}, record: record(22)},
+		"its far end was paused": {events: []string{"{at: 20500ms, for: 1s, action: pause, sites: {name: dc-west}}"}, record: record(22)},
 	})
 }

@@ -77,12 +77,22 @@ func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
 		isDisjoint := tunnel.Local != path.Local && tunnel.Remote != path.Remote
 		isPresumedAlive := isDisjoint && monitor.MeteredCount == 0 && monitor.State() == probe.StateAlive && !monitor.IsOverdue(now) &&
 			now.Sub(roundTripTime) < mesh.MaxMeasurementAge && !probes.CrossesSilentLink(now, monitor)
-		if (hasAnswered || e.received.Answered.Contains(tunnel) || isPresumedAlive) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
+		isAlive := hasAnswered || e.received.Answered.Contains(tunnel) || isPresumedAlive
+		if isAlive && hasRecentDelivery(now, monitor) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
 			estimate := monitor.Estimate(now)
 			e.candidates = append(e.candidates, candidate{monitor, estimate.Lower.LossPercent > lossyPercent, estimate.Mean.LatencyMs})
 		}
 	}
 	slices.SortStableFunc(e.candidates, func(a, b candidate) int { return cmp.Or(a.compareClass(b), cmp.Compare(a.latencyMs, b.latencyMs)) })
+}
+
+// hasRecentDelivery reports whether the tunnel of monitor may be given to flows until the next review (P4). The end that
+// did not test it has only the arrival of the other's request, which may have been delayed.
+func hasRecentDelivery(now mesh.Time, monitor *probe.Monitor) bool {
+	isRecent := func(eventTime mesh.Time, maxAge time.Duration) bool {
+		return eventTime != 0 && now.Sub(eventTime) < maxAge
+	}
+	return isRecent(monitor.LastRoundTripTime(), mesh.MaxMeasurementAge-time.Second) || isRecent(monitor.LastArrivalTime(), mesh.MaxMeasurementAge/2)
 }
 
 // isExcluded reports whether tunnel is down, is gone, or may carry no copies.
@@ -190,7 +200,7 @@ func (c *Controller) testPaths(now mesh.Time, e *episode) {
 	}
 	needsMetered := !hasFreeCandidate && slices.Max(e.rates[:policy.LowestInteractivePriority+1]) > 0
 	for tunnel, attributes := range probes.Tunnels(e.monitor.Peer.Site) {
-		isStandby := slices.Contains(e.applied[:], tunnel)
+		isStandby := slices.Contains(e.choice.Standbys[:], tunnel)
 		isNeeded := isStandby || !hasFreeCandidate && attributes.MeteredCount == 0 ||
 			needsMetered && !e.monitor.Peer.Site.Uplinks[tunnel.Remote].Metered // Only its own site can open a metered uplink's NAT at once.
 		isStale := isStandby && now.Sub(probes.MonitorPath(tunnel).LastRoundTripTime()) > time.Second // A metered one has no scheduled probes.

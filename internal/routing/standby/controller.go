@@ -214,7 +214,7 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 		}
 	}
 	for _, e := range episodes {
-		if e.choice.Standbys != e.applied {
+		if c.listUsableStandbys(now, e) != e.applied {
 			c.applyChoice(now, e)
 		}
 		c.sendNotice(now, e)
@@ -222,17 +222,29 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 	}
 }
 
-// applyChoice passes the standbys of e to the data plane.
+// listUsableStandbys returns the chosen standbys without the silent ones. The chooser cannot withdraw those if all its tunnels are silent.
+func (c *Controller) listUsableStandbys(now mesh.Time, e *episode) [mesh.PriorityCount]mesh.Path {
+	tunnels := e.choice.Standbys
+	for priority, tunnel := range tunnels {
+		if tunnel.Site == 0 {
+			continue
+		}
+		if monitor := c.options.Probes.MonitorPath(tunnel); monitor == nil || !hasRecentDelivery(now, monitor) {
+			tunnels[priority] = mesh.Path{}
+		}
+	}
+	return tunnels
+}
+
+// applyChoice passes the usable standbys of e to the data plane.
 func (c *Controller) applyChoice(now mesh.Time, e *episode) {
 	var standbys []mesh.Standby
-	for priority, tunnel := range e.choice.Standbys {
+	e.applied = c.listUsableStandbys(now, e)
+	for priority, tunnel := range e.applied {
 		if tunnel.Site == 0 {
 			continue
 		}
 		monitor := c.options.Probes.MonitorPath(tunnel)
-		if monitor == nil {
-			continue
-		}
 		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, monitor.Attributes)}
 		if e.choice.Resent.Contains(priority) {
 			standby.ResendTime = e.getResendTime(now, monitor)
@@ -241,7 +253,6 @@ func (c *Controller) applyChoice(now mesh.Time, e *episode) {
 			standbys = append(standbys, standby)
 		}
 	}
-	e.applied = e.choice.Standbys
 	c.copier.SetStandbys(e.monitor.Path, standbys)
 }
 
