@@ -90,7 +90,9 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 	if flow.pending.holder != nil { // The holder is nearly always the flow's site.
 		delay = min(delay, mesh.MaxFailoverTime)
 	}
-	if now.Sub(silenceTime) >= delay && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
+	// Its probes may get through while its answers do not.
+	isOverdue := now.Sub(max(flow.decisionTime, t.groups.GetAnswerTime(site))) >= max(delay, mesh.MaxFailoverTime)-silenceMargin
+	if (now.Sub(silenceTime) >= delay || isOverdue) && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
 		return false
 	}
 	if !t.isSiteLive(now, site) {
@@ -103,7 +105,7 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 func (t *Table) handleAnswer(now mesh.Time, answer *pathgroup.Answer, group *Group) {
 	switch flow := t.pending.byTuple[TupleKey(answer.Key)]; {
 	case flow == nil || !flow.pending.isQuerying:
-	case t.setHolder(now, flow, group) && !answer.IsIncomplete && !answer.IsFormerSite && (!answer.HasLostState || group.Destination.Service == 0):
+	case t.setHolder(now, flow, group) && !answer.IsIncomplete && !answer.IsUnconfirmed && (!answer.HasLostState || group.Destination.Service == 0):
 		t.addArrival(now, arrival{kind: arrivalAnswer, flow: flow, group: group})
 	default:
 		flow.pending.isQuerying, flow.pending.mayBeHeld = false, answer.IsIncomplete || flow.pending.holder != nil

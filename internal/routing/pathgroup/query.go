@@ -11,8 +11,12 @@ import (
 // A gateway that has rebooted, or has taken over from another, sees flows whose beginning it missed.
 // It asks the sites that could hold such a flow for its group and its initiator.
 
-// queryExpiryInterval is the resolution of the timeouts of queries.
-const queryExpiryInterval = 50 * time.Millisecond
+const (
+	// queryExpiryInterval is the resolution of the timeouts of queries.
+	queryExpiryInterval = 50 * time.Millisecond
+	// maxHolderAge is for how long an answer stands while other sites are awaited. Its site may have restarted since.
+	maxHolderAge = time.Second
+)
 
 // Answer is the result of a query.
 type Answer struct {
@@ -23,8 +27,8 @@ type Answer struct {
 	Cookie    uint64
 	// HasLostState means that a site may have forgotten the connection. IsIncomplete means that a site did not answer in time.
 	HasLostState, IsIncomplete bool
-	// IsFormerSite means that only a site which the group has left knows the connection.
-	IsFormerSite bool
+	// IsUnconfirmed means that the present site of the group has not named it for the connection within maxHolderAge.
+	IsUnconfirmed bool
 
 	handle Handle
 }
@@ -32,7 +36,8 @@ type Answer struct {
 type query struct {
 	answer          Answer
 	deadline        mesh.Time
-	holderSites     []mesh.SiteID // those that have named a group
+	holderSite      mesh.SiteID // the last that has named a group which leads to it
+	holderTime      mesh.Time
 	unansweredSites []mesh.SiteID // empty once it has ended
 }
 
@@ -79,6 +84,14 @@ func (t *Table) GetQueryState(now mesh.Time, key mesh.ConnectionKey) (unanswered
 	return nil, nil
 }
 
+// GetAnswerTime returns when site last answered a query, or 0.
+func (t *Table) GetAnswerTime(site mesh.SiteID) mesh.Time {
+	if state := t.sites[site]; state != nil {
+		return state.answerTime
+	}
+	return 0
+}
+
 // EndQuery gives the query for key, if one is running, its timeout now.
 func (t *Table) EndQuery(now mesh.Time, key mesh.ConnectionKey) {
 	if running := t.queries.byKey[key]; running != nil {
@@ -105,7 +118,8 @@ func (t *Table) endQuery(now mesh.Time, ended *query) {
 	delete(t.queries.byKey, ended.answer.Key)
 	group := t.FindGroup(now, ended.answer.handle)
 	if group != nil {
-		ended.answer.Site, ended.answer.IsFormerSite = group.Site(), !slices.Contains(ended.holderSites, group.Site())
+		ended.answer.Site = group.Site()
+		ended.answer.IsUnconfirmed = ended.holderSite != group.Site() || now.Sub(ended.holderTime) > maxHolderAge
 	}
 	t.emitEvent(now, Event{Kind: EventAnswered, Group: group, Answer: &ended.answer})
 }
@@ -143,10 +157,13 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		}
 		var group *Group
 		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
-			group, asked.holderSites = t.learnGroup(now, site, &records[index-1]), append(asked.holderSites, site)
+			if group = t.learnGroup(now, site, &records[index-1]); group != nil {
+				asked.holderSite, asked.holderTime = site, now
+			}
 		}
 		asked.unansweredSites = slices.DeleteFunc(asked.unansweredSites, func(other mesh.SiteID) bool { return other == site })
-		t.getSiteState(site).hasNoOrphans = record.Answer.HasNoOrphans
+		state := t.getSiteState(site)
+		state.hasNoOrphans, state.answerTime = record.Answer.HasNoOrphans, now
 		asked.answer.mergeAnswer(site, &record.Answer, group)
 		if len(asked.unansweredSites) == 0 {
 			t.endQuery(now, asked.query)

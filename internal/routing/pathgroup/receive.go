@@ -23,6 +23,7 @@ type siteState struct {
 	removalSequence  uint64
 	orphanExpiryTime mesh.Time // of the members that it has not sent again since its restart
 	orphanCount      int       // of those members
+	answerTime       mesh.Time // of its last answer to a query
 	hasNoOrphans     bool      // it has answered that it holds no flow that the local site has forgotten
 	doubtEnd         mesh.Time // OrphanTimeout after it last returned a group that the local site had forgotten
 }
