@@ -98,6 +98,8 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 	// The site may have been reachable since its first answer, so a later recovery extends the wait only up to lastWaitTime.
 	orderTimeout := min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)
 	deadline := max(request.FirstAnswerTime.Add(orderTimeout), min(firstAnswerTime.Add(orderTimeout), lastWaitTime))
+	// The tunnels to a site answer within moments of each other, however long the flow has waited for the first.
+	deadline = max(deadline, firstAnswerTime.Add(betterPathTimeout))
 	if mayBeSlow {
 		deadline = max(deadline, slowPathDeadline)
 	}
