@@ -66,6 +66,7 @@ type detector struct {
 	standingDuration time.Duration // for which the queue has exceeded onsetDelay
 	rise             delayRise
 	stalls           stallFilter
+	spikes           spikeFilter
 
 	episode      episode
 	experiment   experiment
@@ -241,13 +242,18 @@ func (d *detector) takeVerdict() (verdict wire.CongestionReport, isDue bool) {
 // addPeriod updates the estimates, and reports whether they can begin an episode. A
 // step or a spike of the delay cannot, unless the path's own packets may have caused it.
 func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isQueueOnset, isLossOnset bool) {
-	previousDelay := d.queueDelay
+	previousDelay, previousRate := d.queueDelay, d.packetRate
 	d.noise = d.updateQueueDelay(latest, probeFloor)
-	if d.rise.addPeriod(latest, d.packetRate, previousDelay, d.queueDelay, d.noise) && !d.isCongested(latest.endTime) {
+	hasSurged := d.updatePacketRate(latest)
+	isStep := d.rise.addPeriod(latest, previousRate, d.spikes.previousDelay, d.queueDelay, d.noise)
+	followsSilence := latest.endTime.Add(-latest.duration) <= d.silenceEndTime
+	if filtered := d.spikes.filterDelay(latest, d.queueDelay, d.noise, hasSurged || followsSilence); filtered != d.queueDelay {
+		d.queueDelay, d.delayedCount, d.standingDuration = filtered, 0, 0
+	}
+	if isStep && !d.isCongested(latest.endTime) {
 		d.resetBaselines(probeFloor)
 	}
 	d.updateLoss(latest)
-	hasSurged := d.updatePacketRate(latest)
 	isGrowing := d.queueDelay > previousDelay+d.noise
 	hasLoss := d.hasOnsetLoss()
 	// The periods of a thin path are longer than a spike.

@@ -81,3 +81,18 @@ func TestSmallInteractiveClassIsNotLimited(t *testing.T) {
 		}
 	}
 }
+
+func TestRecurringSpikesDoNotAddUpTheirCuts(t *testing.T) {
+	n := newCongestedNetwork(t, 8)
+	n.capacity = units.Gbit
+	var result outcome
+	for range 15 {
+		n.addedDelay = 200 * time.Millisecond
+		n.runFor(500 * time.Millisecond)
+		n.addedDelay = 0
+		result = n.runFor(1200 * time.Millisecond)
+	}
+	if result.served[backup] < 0.99 {
+		t.Errorf("outcome %+v after the last spike, expected all of priority %d", result, backup)
+	}
+}
