@@ -56,6 +56,15 @@ func (l *Load) IsSaturated(now mesh.Time) bool {
 	return l.SaturationTime != 0 && now.Sub(l.SaturationTime) < saturationTimeout
 }
 
+// divideCapacity returns what a flow that declares rate gets if the flows share the capacity in proportion, with addedRate more of them.
+func (l *Load) divideCapacity(rate, addedRate units.Rate) units.Rate {
+	demand := max(l.Capacity-l.SpareCapacity+addedRate, l.Capacity, 1)
+	return units.Rate(float64(rate) * float64(l.Capacity) / float64(demand))
+}
+
+// isOverbooked reports whether the flows on the path of g have declared more than its capacity, and so get less.
+func (g *Group) isOverbooked() bool { return !g.IsRateMeasured && g.getCurrent().SpareCapacity < 0 }
+
 // IsFull reports whether rate fills path.
 func IsFull(path *PathState, rate units.Rate) bool {
 	return path.Capacity > 0 && float64(rate) >= fullLoadShare*float64(path.Capacity)
@@ -119,7 +128,9 @@ func (g *Group) needsWiderPath(now mesh.Time) bool {
 // planWiderPath moves the fastest flow of a full path to the unmetered tunnel that promises it the highest rate.
 func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 	current, minRate := p.Evaluate(group.getCurrent(), group.Policy), units.Rate(minRateGain*float64(group.FastestRate))
-	if !current.isFallback() && !group.isAtBottleneck(now) {
+	if group.isOverbooked() {
+		minRate = units.Rate(minRateGain * float64(current.divideCapacity(group.FastestRate, 0)))
+	} else if !current.isFallback() && !group.isAtBottleneck(now) {
 		minRate = max(minRate, current.SpareCapacity+units.Rate(minSpareGain*float64(group.FastestRate)))
 	}
 	var widest *PathState
@@ -150,6 +161,8 @@ func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 // predictRate returns the rate that one more transfer of g could reach on target.
 func (g *Group) predictRate(now mesh.Time, target *PathState) units.Rate {
 	switch {
+	case g.isOverbooked():
+		return target.divideCapacity(g.FastestRate, g.FastestRate)
 	case !g.IsRateMeasured:
 		return target.SpareCapacity
 	case target.IsSaturated(now), g.isAtBottleneck(now) && g.mayShareBottleneck(target):

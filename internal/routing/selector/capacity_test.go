@@ -96,3 +96,20 @@ func TestLossOfASlowStartMovesNoFlow(t *testing.T) {
 		}
 	}
 }
+
+func TestOverbookedTransferTakesTheLineWithTheLargerShare(t *testing.T) {
+	const declaredRate = 200 * units.Mbit
+	for name, testCase := range map[string]struct {
+		target   option
+		expected outcome
+	}{
+		"wider and idle": {withCapacity(100*units.Mbit, 0), outcome{reason: mesh.ReasonCongestion, target: isp}},
+		"hardly wider":   {withCapacity(50*units.Mbit, 0), outcome{}},
+		"wider and busy": {withCapacity(100*units.Mbit, declaredRate), outcome{}},
+	} {
+		group := newTransfer(bulk, newPath(mpls, 20, withCapacity(40*units.Mbit, declaredRate)), newPath(isp, 30, testCase.target))
+		group.IsRateMeasured = false
+		_, plan := newPlanner().Step(now, *group)
+		expectOutcome(t, name, plan, testCase.expected)
+	}
+}
