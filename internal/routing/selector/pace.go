@@ -25,6 +25,10 @@ const (
 	// It grows with the excess, up to maxYieldFactor times.
 	yieldRate      = 0.5
 	maxYieldFactor = 3
+	// A queue below fullYieldDelayMs lowers that rate in proportion, down to minYieldFactor. It shows an overload of a few
+	// percent, and a larger share of a large trunk's flows would overflow a small one before that could report it.
+	fullYieldDelayMs = 100
+	minYieldFactor   = 0.3
 )
 
 func computeExitPeriod(priority int) time.Duration {
@@ -62,7 +66,8 @@ func (p *Planner) planYield(group *Group, plan *Plan) {
 		p.avoidLowestCost(group, plan)
 	}
 	if len(plan.Targets) > 0 {
-		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*min(queueMs/limitMs-1, maxYieldFactor)*group.Elapsed.Seconds()
+		rate := yieldRate * min(queueMs/limitMs-1, maxYieldFactor) * min(max(queueMs/fullYieldDelayMs, minYieldFactor), 1)
+		plan.Reason, plan.Share = mesh.ReasonCongestion, rate*group.Elapsed.Seconds()
 	}
 }
 
