@@ -46,14 +46,15 @@ type Estimator struct {
 
 	siblings []siblingEstimates // by shard index
 
-	hasFaults      bool      // some local group has a valid estimate
-	siteLoss       float32   // the highest lower bound among the pooled estimates that are reported
-	trunkLoss      float32   // likewise, among those of trunks
-	hasLoss        bool      // one of them is of loss
-	maxLossPercent float64   // the highest lower bound among those
-	lossStartTime  mesh.Time // when the latest of those began
-	nextExpiryTime mesh.Time
-	scratch        []memberLoss
+	hasFaults         bool      // some local group has a valid estimate
+	siteLoss          float32   // the highest lower bound among the pooled estimates that are reported
+	trunkLoss         float32   // likewise, among those of trunks
+	hasLoss           bool      // one of them is of loss
+	maxLossPercent    float64   // the highest lower bound among those
+	lossStartTime     mesh.Time // when the latest of those began
+	starvationEndTime mesh.Time // until when some path may have a starvedQueue
+	nextExpiryTime    mesh.Time
+	scratch           []memberLoss
 }
 
 // uplinkGroups holds the groups of the direct paths on one local uplink.
@@ -122,7 +123,7 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) ||
 			groups.dataQueue.isValid(now) || groups.loadDelayMs > 0
 	}
-	e.hasFaults = e.hasFaults || e.hasLoss
+	e.hasFaults = e.hasFaults || e.hasLoss || now < e.starvationEndTime
 	for index := range e.uplinks {
 		e.updateRecentCount(now, &e.uplinks[index].uplink)
 		for _, existing := range e.uplinks[index].routes {

@@ -65,6 +65,7 @@ type Path struct {
 	latestRoundTripMs         float32
 	nextGrowthTime            mesh.Time
 	bypassedQueue             bypassedQueue
+	starvedQueue              groupEstimate // the lower of the last two values of bypassedQueue, if that is significant
 
 	reportedRoute, reportedQueue groupEstimate // by the remote site
 	reportedCounts               reportedCounts
@@ -283,6 +284,7 @@ func (p *Path) estimateLocalQueue(now mesh.Time) groupEstimate {
 	if p.topology.crossesLocalTrunk() {
 		measured.adoptIfWorse(now, &p.groups.dataQueue)
 	}
+	measured.adoptIfWorse(now, &p.starvedQueue)
 	if measured.isValid(now) && measured.Lower >= p.groups.loadDelayMs {
 		return measured
 	}

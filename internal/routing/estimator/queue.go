@@ -14,6 +14,8 @@ const (
 	maxBaselineAge = 2 * minBaselineAge
 	// minQueueDelayMs is the smallest growth that the timestamps resolve.
 	minQueueDelayMs = 0.3
+	// minStarvedDelayMs exceeds the difference that jitter causes between two traffic classes.
+	minStarvedDelayMs = 15
 	// The confidence of a queue's bound, as a standard normal score. A false queue costs reports, and a late
 	// one overloads a link. The second is likely only while flows are leaving a lossy link.
 	steadyQueueScore = 2.2
@@ -132,5 +134,12 @@ type bypassedQueue struct {
 func (p *Path) SetBypassedQueue(startTime mesh.Time, excessDelay time.Duration, excessLoss float64) {
 	// A policer drops without delay. Each percent of loss counts as the queue at which one more priority yields.
 	const delayMsPerLoss = 1000
+	previous := p.bypassedQueue
 	p.bypassedQueue = bypassedQueue{delayMs: units.ToMilliseconds(excessDelay) + delayMsPerLoss*excessLoss, oldestTime: startTime}
+	p.starvedQueue = groupEstimate{}
+	delayMs := min(previous.delayMs, p.bypassedQueue.delayMs)
+	if delayMs > minStarvedDelayMs && startTime.Sub(previous.oldestTime) < minBaselineAge {
+		p.starvedQueue = groupEstimate{Interval: Interval{delayMs, delayMs, delayMs}, oldestTime: min(startTime, previous.oldestTime)}
+		p.estimator.starvationEndTime = startTime.Add(WindowDuration)
+	}
 }

@@ -30,3 +30,19 @@ func TestDataQueueRanksOnlyPathsAcrossTheTrunkWhileItIsFresh(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvedClassOfOnePathCountsAsItsQueue(t *testing.T) {
+	f := newFixture(1)
+	links := f.addPeers(dataRate, 0, 2, 3, 4, 5)
+	f.runFor(mesh.MaxMeasurementAge)
+	for count, expectedMs := range []float64{0, 60} { // One comparison may be chance.
+		links[0].SetBypassedQueue(f.now, 60*time.Millisecond, 0)
+		f.runFor(200 * time.Millisecond)
+		if starvedMs, otherMs := links[0].Estimate(f.now).QueueDelayMs, links[1].Estimate(f.now).QueueDelayMs; starvedMs != expectedMs || otherMs != 0 {
+			t.Errorf("queues of %v and %v ms after %d comparisons, expected %v and 0", starvedMs, otherMs, count+1, expectedMs)
+		}
+	}
+	if f.runFor(mesh.MaxMeasurementAge); links[0].Estimate(f.now).QueueDelayMs != 0 {
+		t.Errorf("queue of %v ms, expected none after the window", links[0].Estimate(f.now).QueueDelayMs)
+	}
+}
