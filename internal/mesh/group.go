@@ -18,20 +18,15 @@ func (e GroupEpoch) IsAfter(other GroupEpoch) bool { return int8(e-other) > 0 }
 type PathSet struct {
 	Primary Path
 	Second  SecondPath
-	// Standby is zero if there is none. It carries only repair traffic, and is not one of the flows' paths under P5.
-	Standby Path
 }
 
 // Reverse returns s as the remote site sees it. localSite is the site from which s is seen.
 func (s PathSet) Reverse(localSite SiteID) PathSet {
 	s.Primary, s.Second = s.Primary.Reverse(localSite), s.Second.Reverse(localSite)
-	if s.Standby.Site != 0 {
-		s.Standby = s.Standby.Reverse(localSite)
-	}
 	return s
 }
 
-// HasSameFlowPaths reports whether s and other differ at most in the standby and in whether copies are paused.
+// HasSameFlowPaths reports whether s and other differ at most in whether copies are paused.
 func (s PathSet) HasSameFlowPaths(other PathSet) bool {
 	return s.Primary == other.Primary && s.Second.Path == other.Second.Path
 }

@@ -12,7 +12,7 @@ const (
 	// MaxFlowHeaderSize is the length of a FlowHeader with all of them.
 	MaxFlowHeaderSize = FlowHeaderSize + 5 + 8 + maxPathSetSize
 
-	maxPathSetSize = 1 + 3*(binary.MaxVarintLen32+1)
+	maxPathSetSize = 1 + 2*(binary.MaxVarintLen32+1)
 )
 
 // PacketRole states why a numbered packet was sent.
@@ -121,22 +121,18 @@ func encodeFlag(isSet bool, flag byte) byte {
 }
 
 const (
-	pathSetHasSecond  = 0x01
-	pathSetIsPaused   = 0x02
-	pathSetHasStandby = 0x04
-	pathSetFlagMask   = 0x07
+	pathSetHasSecond = 0x01
+	pathSetIsPaused  = 0x02
+	pathSetFlagMask  = 0x03
 )
 
 // appendPathSet omits the remote site, which is the receiver.
 func appendPathSet(data []byte, paths mesh.PathSet) []byte {
-	hasSecond, hasStandby := paths.Second.Exists(), paths.Standby.Site != 0
-	flags := encodeFlag(hasSecond, pathSetHasSecond) | encodeFlag(paths.Second.IsPaused, pathSetIsPaused) | encodeFlag(hasStandby, pathSetHasStandby)
+	hasSecond := paths.Second.Exists()
+	flags := encodeFlag(hasSecond, pathSetHasSecond) | encodeFlag(paths.Second.IsPaused, pathSetIsPaused)
 	data = appendFlowPath(append(data, flags), paths.Primary)
 	if hasSecond {
 		data = appendFlowPath(data, paths.Second.Path)
-	}
-	if hasStandby {
-		data = appendFlowPath(data, paths.Standby)
 	}
 	return data
 }
@@ -148,9 +144,6 @@ func readPathSet(reader *Reader, sender mesh.SiteID) mesh.PathSet {
 	if flags&pathSetHasSecond != 0 {
 		paths.Second = mesh.SecondPath{Path: readFlowPath(reader).Reverse(sender), IsPaused: flags&pathSetIsPaused != 0}
 	}
-	if flags&pathSetHasStandby != 0 {
-		paths.Standby = readFlowPath(reader).Reverse(sender)
-	}
-	reader.failed = reader.failed || flags > pathSetFlagMask || paths.Second.Path == paths.Primary || paths.Standby == paths.Primary
+	reader.failed = reader.failed || flags > pathSetFlagMask || paths.Second.Path == paths.Primary
 	return paths
 }

@@ -18,7 +18,6 @@ var (
 	widestPaths = mesh.PathSet{
 		Primary: mesh.Path{Site: groupReceiver, Relay: math.MaxUint32, Local: 1, Remote: 2, RelayIn: 3},
 		Second:  mesh.SecondPath{Path: mesh.Path{Site: groupReceiver, Relay: math.MaxUint32, Local: 2}, IsPaused: true},
-		Standby: mesh.Path{Site: groupReceiver, Relay: math.MaxUint32, RelayOut: 1},
 	}
 	widestHeader = FlowHeader{
 		Label: 0x01020304, Segment: 0x0506, Epoch: 7, IsOwned: true, Initiator: mesh.InitiatorLocal, NeedsCookie: true,
@@ -140,12 +139,12 @@ func TestGroupsWithOneDecisionShareItsEncoding(t *testing.T) {
 
 func TestParseGroupMessageRefusesInvalidRecords(t *testing.T) {
 	samePathTwice := widestState
-	samePathTwice.Paths.Standby = samePathTwice.Paths.Primary
+	samePathTwice.Paths.Second.Path = samePathTwice.Paths.Primary
 	for name, record := range map[string]GroupRecord{
 		"label 0":             {Kind: RecordClose},
 		"member ID 0":         {Kind: RecordLeave},
 		"no path":             {Kind: RecordGroup, Label: 1},
-		"primary as standby":  {Kind: RecordGroup, Label: 1, State: samePathTwice},
+		"primary as second":   {Kind: RecordGroup, Label: 1, State: samePathTwice},
 		"undefined initiator": {Kind: RecordAnswer, Answer: TupleAnswer{Initiator: 3}},
 	} {
 		message := encodeGroupMessage(GroupMessage{Type: MessageGroupUpdate}, []GroupRecord{record})

@@ -185,8 +185,6 @@ func (s *simulation) steerGroups() {
 		decision := s.NewDecision(mesh.ReasonLowerCost, live[0])
 		if len(live) > 1 && s.Random.IntN(3) == 0 {
 			decision.Second.Path = live[1]
-		} else if len(live) > 1 {
-			decision.Standby = live[1]
 		}
 		if s.client.GetEvidence(s.Now, group.Paths.Primary).IsMissing {
 			decision.Reason = mesh.ReasonPathFailed

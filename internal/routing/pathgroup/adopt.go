@@ -21,12 +21,11 @@ func (t *Table) adoptGroup(now mesh.Time, record *wire.GroupRecord) {
 	switch {
 	case group == nil && t.getSiteState(site).adoptedCount < min(maxAdoptedGroups, siteShareFactor*(t.options.MaxGroups-len(t.groups))):
 		// The last move may have been just now, so the dwell time starts again.
-		adopted := &Group{class: newClass(state, state.Paths.Second.Exists()), dwellEnd: mesh.Never, standbyEnd: now.Add(dwellTime), isAdopted: true}
+		adopted := &Group{class: newClass(state, state.Paths.Second.Exists()), dwellEnd: mesh.Never, isAdopted: true}
 		t.createGroup(now, record.Label, adopted, state, mesh.Urgent)
 		t.getSiteState(site).adoptedCount++
 		t.adoptionDoubtEnd = now.Add(OrphanTimeout)
 		t.getSiteState(site).doubtEnd = t.adoptionDoubtEnd
-		adopted.usage.hasUsedStandby.Store(true)
 		t.emitEvent(now, Event{Kind: EventRestored, Group: adopted})
 		t.reviewSuspension(now, adopted)
 	case group == nil:

@@ -40,7 +40,6 @@ type Group struct {
 	rateCap               units.Rate
 	dwellEnd              mesh.Time // mesh.Never until the remote site acknowledges the last move
 	hold                  hold
-	standbyEnd            mesh.Time // when a standby that has carried packets may be replaced
 	forbiddenTime         mesh.Time // since when the policy forbids the primary path, or 0
 	refreshTime           mesh.Time // when the record is sent again without a change
 	epochRevision         uint32    // the first revision with Epoch

@@ -34,7 +34,6 @@ type Evidence struct {
 // Decision is the selector's result for an existing group.
 type Decision struct {
 	mesh.Decision
-	Standby mesh.Path // zero for none
 	Version uint64    // of the configuration that the selector used
 	Time    mesh.Time // from which MeasurementAge counts
 	// IsUrgent means that a failover's deadline leaves no time for another round trip, so P3 alone limits the age of the last one.
@@ -50,7 +49,6 @@ var (
 	ErrNoRoundTrip       = errors.New("an added path has no recent round trip (P3)")
 	ErrStaleSample       = errors.New("the decision used a measurement that has expired (P4)")
 	ErrWithinDwell       = errors.New("the group is within its dwell time, and no path of it has failed (P5)")
-	ErrStandbyInUse      = errors.New("the standby has carried packets, works, and is younger than the dwell time (P5)")
 	ErrCauseHasPassed    = errors.New("the path that was down delivers again")
 	ErrTargetUnconfirmed = errors.New("an added path has not answered just now; a probe is in flight")
 )
@@ -58,17 +56,13 @@ var (
 // MoveGroup gives an owned group the paths of decision at once, if the evidence of this instant keeps P2 to P5.
 // Its cost does not depend on the number of flows. A decision for the present paths changes nothing.
 func (t *Table) MoveGroup(now mesh.Time, group *Group, decision Decision) error {
-	next := mesh.PathSet{Primary: decision.Path, Second: decision.Second, Standby: decision.Standby}
+	next := mesh.PathSet{Primary: decision.Path, Second: decision.Second}
 	if !group.IsOwned || group.isClosed || group.parent != nil || !isValidPathSet(&next) {
 		return ErrInvalidMove
 	} else if next == group.Paths {
 		return nil
 	} else if err := t.checkMove(now, group, &decision, &next); err != nil {
 		return err
-	}
-	if next.Standby != group.Paths.Standby {
-		group.standbyEnd = now.Add(dwellTime)
-		group.usage.hasUsedStandby.Store(false)
 	}
 	changed := group.GroupDecision
 	if changed.Paths = next; !group.Paths.HasSameFlowPaths(next) {
@@ -91,10 +85,8 @@ func (t *Table) MoveGroup(now mesh.Time, group *Group, decision Decision) error 
 }
 
 func isValidPathSet(paths *mesh.PathSet) bool {
-	isValidAddition := func(path mesh.Path) bool {
-		return path == mesh.Path{} || path.Site == paths.Primary.Site && path != paths.Primary
-	}
-	return paths.Primary.Site != 0 && isValidAddition(paths.Second.Path) && isValidAddition(paths.Standby)
+	second := paths.Second.Path
+	return paths.Primary.Site != 0 && (second == mesh.Path{} || second.Site == paths.Primary.Site && second != paths.Primary)
 }
 
 // checkMove is the only guard of a move.
@@ -113,10 +105,9 @@ func (t *Table) checkMove(now mesh.Time, group *Group, decision *Decision, next 
 	}
 	isFailover, isChange := decision.Reason == mesh.ReasonPathFailed, current.IsChangedBy(*next)
 	isUncheckedDefault := decision.Reason == mesh.ReasonDefaultPath && prober.GetEvidence(now, next.Primary).SiteSilence >= mesh.MaxMeasurementAge
-	isStandbyNew := next.Standby.Site != 0 && next.Standby != current.Standby
 	isForbidden := func(path mesh.Path) bool { return !t.permitsPath(group, path) }
 	switch {
-	case decision.Version != t.options.Config.Version || slices.ContainsFunc(addedPaths, isForbidden) || isStandbyNew && isForbidden(next.Standby):
+	case decision.Version != t.options.Config.Version || slices.ContainsFunc(addedPaths, isForbidden):
 		return ErrNotPermitted
 	case now.Sub(decision.Time)+decision.MeasurementAge > mesh.MaxMeasurementAge:
 		return ErrStaleSample
@@ -124,8 +115,6 @@ func (t *Table) checkMove(now mesh.Time, group *Group, decision *Decision, next 
 		return ErrWithinDwell
 	case isFailover && !present.IsMissing && !current.HasSameFlowPaths(*next):
 		return ErrCauseHasPassed
-	case !isChange && next.Standby != current.Standby && t.isStandbyInUse(now, group):
-		return ErrStandbyInUse
 	case isUncheckedDefault: // No round trip can precede P4's move to the default path.
 		return nil
 	}
@@ -148,12 +137,6 @@ func (t *Table) checkAddedPaths(now mesh.Time, paths []mesh.Path, isUrgent bool)
 		t.options.Prober.RequestRoundTrip(now, path)
 	}
 	return err
-}
-
-func (t *Table) isStandbyInUse(now mesh.Time, group *Group) bool {
-	standby := group.Paths.Standby
-	return now < group.standbyEnd && group.usage.hasUsedStandby.Load() && standby.Site != 0 && t.permitsPath(group, standby) &&
-		!t.options.Prober.GetEvidence(now, standby).IsMissing
 }
 
 func (t *Table) permitsPath(group *Group, path mesh.Path) bool {

@@ -143,33 +143,6 @@ func TestDroppingOrPausingAPathOfAPairIsNoChange(t *testing.T) {
 	}
 }
 
-func TestStandbyThatHasCarriedPacketsIsReplacedOnlyOnceInTheDwellTime(t *testing.T) {
-	f := newFixture(t)
-	group := f.openFlow()
-	expectStandby := func(standby mesh.Path, expected error) {
-		t.Helper()
-		decision := f.NewDecision(mesh.ReasonWithinSLA, paths[0])
-		decision.Standby = standby
-		if err := f.proposeMove(group, decision); !errors.Is(err, expected) {
-			t.Fatalf("the standby %+v returned %v, expected %v", standby, err, expected)
-		}
-	}
-	expectStandby(paths[1], nil)
-	expectStandby(paths[2], nil)
-	group.MarkStandbyUsed()
-	expectStandby(paths[1], pathgroup.ErrStandbyInUse)
-	expectStandby(mesh.Path{}, pathgroup.ErrStandbyInUse) // or dropping it would permit any other
-	f.failPath(paths[2])
-	expectStandby(paths[1], nil)
-	group.MarkStandbyUsed()
-	f.Run(mesh.MinDwellTime + time.Second)
-	expectStandby(paths[2], nil)
-	f.Run(200 * time.Millisecond)
-	if standby := listGroups(f.remote)[0].Paths.Standby.Reverse(f.remote.Site); standby != paths[2] || group.IsDwelling(f.Now) {
-		t.Errorf("the mirror has the standby %+v and dwelling is %t, expected %+v without a path change", standby, group.IsDwelling(f.Now), paths[2])
-	}
-}
-
 func TestGroupOnAForbiddenPathIsSuspendedUntilItMoves(t *testing.T) {
 	f := newFixture(t)
 	group := f.openFlow()

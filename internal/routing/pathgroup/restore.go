@@ -36,8 +36,7 @@ func (t *Table) restoreGroup(now mesh.Time, content *slotContent) {
 		return
 	}
 	group := &Group{Route: route, class: newClass(&record.State, content.mayHaveSecondPath), dwellEnd: content.dwellEnd}
-	group.standbyEnd, t.groups[group.Label] = now.Add(dwellTime), group
-	group.usage.hasUsedStandby.Store(true)
+	t.groups[group.Label] = group
 	t.trackGroup(now, group)
 	t.announceEpoch(now, group, mesh.Urgent)
 }

@@ -32,7 +32,6 @@ type usage struct {
 	sentBytes, receivedBytes atomic.Uint64
 	splitRate                atomic.Int64 // see Group.RequestSplit
 	flowCount                atomic.Uint32
-	hasUsedStandby           atomic.Bool
 }
 
 // Site returns the remote site.
@@ -60,10 +59,3 @@ func (r *Route) CountReceived(byteCount int) { r.usage.receivedBytes.Add(uint64(
 
 // CountFlow must be called once for each flow in each second in which it has a packet.
 func (r *Route) CountFlow() { r.usage.flowCount.Add(1) }
-
-// MarkStandbyUsed must be called when a packet of the group is sent on the standby, or arrives on it.
-func (r *Route) MarkStandbyUsed() {
-	if !r.usage.hasUsedStandby.Load() { // A store for each packet would make the cores contend for the cache line.
-		r.usage.hasUsedStandby.Store(true)
-	}
-}

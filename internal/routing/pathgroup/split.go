@@ -39,13 +39,12 @@ func (t *Table) canSplit(group *Group) bool {
 func (t *Table) startSplit(now mesh.Time, member *Member) {
 	parent := member.group
 	t.endJoins(parent) // So the connection with this tuple can never be in the parent again.
-	child := &Group{class: parent.class, dwellEnd: parent.dwellEnd, hold: parent.hold, standbyEnd: parent.standbyEnd, isSplit: true}
+	child := &Group{class: parent.class, dwellEnd: parent.dwellEnd, hold: parent.hold, isSplit: true}
 	child.class.MayHaveSecondPath = parent.class.MayHaveSecondPath && member.Rate <= mesh.MaxCopiedRate
 	if member.IsForwarded {
 		child.readings = parent.readings.takeRate(member.Rate)
 	}
 	t.createGroup(now, t.allocateLabel(), child, &parent.GroupState, mesh.Urgent)
-	child.usage.hasUsedStandby.Store(parent.usage.hasUsedStandby.Load())
 	linkPendingGroup(member, child)
 	t.saveMember(now, member, mesh.Urgent)
 }
