@@ -11,6 +11,10 @@ import (
 const (
 	// streamingPacketCount packets must have been due in a silence before it is a miss. With fewer, a pause is too likely.
 	streamingPacketCount = 2
+	// An arrivalPeriod lasts minPeriodDuration, and up to maxPeriodDuration until it has minPeriodPacketCount packets.
+	// The longest of a few gaps says little about the next one: a stream of five packets a second had a false miss every 4 s.
+	minPeriodDuration, maxPeriodDuration = time.Second, 4 * time.Second
+	minPeriodPacketCount                 = 32
 	// dataReadInterval applies to paths without critical flows, whose loss is significant only over several ticks.
 	dataReadInterval = 100 * time.Millisecond
 	// saturationLifetime outlasts the pause between two tests of a link's rate, and leaves a report time for its transit (P4).
@@ -31,7 +35,7 @@ type dataState struct {
 	// The latest packets arrived between arrivalTime and silentSince, and those before them after gapStartTime.
 	gapStartTime, arrivalTime, silentSince mesh.Time
 	deficit                                uint32 // Expected minus Received when the latest packets arrived
-	// The arrivals of the last one or two seconds, which tell how long a silence must be to count as a miss.
+	// The latest arrivals, which tell how long a silence must be to count as a miss.
 	periods  [2]arrivalPeriod
 	isMissed bool      // the present silence has been reported
 	missTime mesh.Time // when that was
@@ -57,6 +61,11 @@ type arrivalPeriod struct {
 	longestSilence time.Duration
 }
 
+func (a *arrivalPeriod) isComplete(now mesh.Time) bool {
+	duration := now.Sub(a.startTime)
+	return duration >= maxPeriodDuration || duration >= minPeriodDuration && a.packetCount >= minPeriodPacketCount
+}
+
 // SetDataPlane makes the packets of dataPlane samples of their paths. dataPlane may be nil.
 func (p *Shard) SetDataPlane(dataPlane mesh.DataPlane) {
 	p.dataPlane = dataPlane
@@ -72,7 +81,7 @@ func (d *dataState) getSilenceLimit() time.Duration {
 		return estimator.WindowDuration
 	}
 	meanGap := d.arrivalTime.Sub(previous.startTime) / time.Duration(current.packetCount+previous.packetCount)
-	return max(time.Duration(streamingPacketCount*float64(meanGap)), 3*max(current.longestSilence, previous.longestSilence)/2)
+	return max(streamingPacketCount*meanGap, 3*max(current.longestSilence, previous.longestSilence)/2)
 }
 
 // isActive reports whether data has arrived lately. d may be nil.
@@ -174,14 +183,15 @@ func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh
 	data, previousReadTime, packetCount := monitor.data, sample.StartTime, sample.ReceivedCount
 	readTime, period := data.previous.ReadTime, &data.periods[0]
 	if packetCount == 0 {
-		if !data.isMissed && data.silentSince != 0 && readTime.Sub(data.silentSince) >= data.getSilenceLimit() && data.showsMisses {
+		silence := readTime.Sub(max(data.silentSince, monitor.inbound.arrivalTime)) // A probe shows that the sender has only paused.
+		if !data.isMissed && data.silentSince != 0 && silence >= data.getSilenceLimit() && data.showsMisses {
 			data.isMissed, data.missTime = true, now
 			p.suspectDenseStream(now, monitor)
 			p.handleMiss(now, monitor, now, data.silentSince)
 		}
 		return
 	}
-	if readTime.Sub(period.startTime) >= time.Second {
+	if period.isComplete(readTime) {
 		data.periods = [2]arrivalPeriod{{startTime: previousReadTime, firstTransit: sample.Transit}, *period}
 	}
 	if data.isMissed {

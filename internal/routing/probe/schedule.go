@@ -61,6 +61,7 @@ type demand struct {
 	peerRate        Rate // requested by the peer's latest probe
 	announcedRate   Rate // by the latest probe sent
 	isInUseByPeer   bool
+	isProtected     bool // see SetProtected
 	boostEndTime    mesh.Time
 	throttleEndTime mesh.Time // until when the peer's budget limits the rate to RateNormal
 	noticeTime      mesh.Time // until when its reports have used their share of notices; see sendReportNotice
@@ -97,6 +98,10 @@ func (p *Shard) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
 	p.updateWorkTime(monitor)
 }
 
+// SetProtected sets whether a second path carries a copy of every packet of the flows that need RateFast.
+// A fault of the path then costs them nothing, so RateNormal is enough.
+func (m *Monitor) SetProtected(isProtected bool) { m.demand.isProtected = isProtected }
+
 // BoostRate probes the path at rate or faster for duration, if the budget allows. It does not replace a boost of a higher rate.
 func (p *Shard) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
 	if p.isOverDailyBudget(monitor) {
@@ -127,7 +132,9 @@ func (m *Monitor) IsFallback() bool { return m.MeteredCount > 0 || m.Path.IsRela
 // getLocalRate returns the rate that this end needs.
 func (m *Monitor) getLocalRate(now mesh.Time) Rate {
 	rate := m.demand.flowRate
-	if rate == RateFast && m.data.isStreaming(now) {
+	if rate == RateFast && m.demand.isProtected {
+		rate = RateNormal
+	} else if rate == RateFast && m.data.isStreaming(now) {
 		rate = RateStreaming
 	}
 	rate = max(rate, m.demand.baseRate)

@@ -118,6 +118,7 @@ func (s *Steering) refreshPathInUse(now mesh.Time, u *pathInUse) bool {
 		if (u.hasCritical || slices.ContainsFunc(u.groups, s.needsFastFailover)) && s.strategy != selector.StrategyConventional {
 			rate = probe.RateFast
 		}
+		u.monitor.SetProtected(!slices.ContainsFunc(u.groups, s.needsFastProbes))
 		s.prober.SetFlowRate(now, u.monitor, rate)
 	}
 	isStrictest := now >= u.watchEndTime || u.strictest.LossPercent <= u.watchedSLA.LossPercent
@@ -125,6 +126,11 @@ func (s *Steering) refreshPathInUse(now mesh.Time, u *pathInUse) bool {
 		u.watchedSLA, u.watchEndTime = u.strictest, now.Add(estimator.WindowDuration)
 	}
 	return true
+}
+
+// needsFastProbes reports whether the flows of group suffer from a fault of their first path until it is detected.
+func (s *Steering) needsFastProbes(group *flow.Group) bool {
+	return group.Policy.IsCritical() && !group.Second.IsActive() || s.needsFastFailover(group)
 }
 
 func (s *Steering) refreshEmptyPath(now mesh.Time, u *pathInUse) bool {
