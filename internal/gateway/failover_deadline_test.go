@@ -115,7 +115,7 @@ func (f *fixture) isHomeRelay(site *config.Site) bool {
 	return slices.Contains(slices.Concat(active.HomeRelays(f.source.Site.ID), active.HomeRelays(f.target.Site.ID)), site.ID)
 }
 
-// The only alternative answers late, and no acknowledgement of the offer could return on it in time.
+// The only alternative answers late, and no further answer could return on it in time.
 func TestUrgentFailoverDoesNotWaitForASlowAcknowledgement(t *testing.T) {
 	for _, delay := range []time.Duration{90 * time.Millisecond, 350 * time.Millisecond} {
 		f, id := newTwoPathFixture(t, 4, delay)
@@ -123,10 +123,10 @@ func TestUrgentFailoverDoesNotWaitForASlowAcknowledgement(t *testing.T) {
 		failUplinks(f.source, mpls, isp)
 		f.RunFor(mesh.MaxFailoverTime)
 		failUplinks(f.source, mpls)
-		f.waitUntil(mesh.MaxFailoverTime, "an offer", func() bool { return f.getChosenPath(owned).Local == isp })
+		f.waitUntil(mesh.MaxFailoverTime, "a decision", func() bool { return f.getChosenPath(owned).Local == isp })
 		f.RunFor(5 * gatewaytest.StepDuration) // The journal is written.
 		if uplink := f.decisions[id].Path.Local; uplink != isp {
-			t.Errorf("delay of %v: the flow is on uplink %d 50 ms after its offer, expected %d", delay, uplink, isp)
+			t.Errorf("delay of %v: the flow is on uplink %d 50 ms after its decision, expected %d", delay, uplink, isp)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (s State) String() string { return [...]string{"unknown", "alive", "down", 
 const (
 	// maxDownTimeout bounds the wait for StateDown. A round trip of many seconds, which may be outdated, would exceed a failover's 3 s.
 	maxDownTimeout = 2 * time.Second
-	// downLeadTime is by how much StateDown precedes limits.deadline, so that an offer can be stored in between.
+	// downLeadTime is by how much StateDown precedes limits.deadline, so that a target can be tested in between.
 	downLeadTime = 300 * time.Millisecond
 )
 

@@ -27,7 +27,7 @@ func (p *Planner) paceExit(now mesh.Time, group *Group, plan *Plan, startTime me
 }
 
 // isSubjectToGrant reports whether the site of the targets decides when the flows of group move.
-// Flows with an offer have been admitted, and those without a rate cannot be counted.
+// Flows with a pending move have been admitted, and those without a rate cannot be counted.
 func (plan *Plan) isSubjectToGrant(group *Group) bool {
 	best := &plan.Targets[0]
 	if group.Policy.IsCritical() || best.Grant.State == grant.StateAbsent || group.isLeaving() || group.PathRate == 0 {
@@ -104,7 +104,7 @@ func (p *PathState) getUnloadedLatencyMs() float64 {
 
 // anticipateDemand asks for the grant of a failover while the test of the present path runs, so that the move need not wait for it.
 func (p *Planner) anticipateDemand(now mesh.Time, group *Group, plan *Plan) {
-	mayStay := group.IsGreedy || group.getCurrent().IsQueueing || !group.HasMovableFlow
+	mayStay := group.IsGreedy || group.getCurrent().IsQueueing || group.IsDwelling
 	isExempt := group.isLightLocalFault()
 	if plan.Reason == mesh.ReasonPending && len(plan.Targets) > 0 && !mayStay && !isExempt && plan.isSubjectToGrant(group) &&
 		plan.Targets[0].Grant.GetShare(group.Policy.Priority) == 0 {

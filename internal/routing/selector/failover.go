@@ -80,7 +80,7 @@ func isSearchDue(now mesh.Time, group *Group) bool {
 func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *ranking, isWaiting bool) {
 	current, second := group.getCurrent(), group.findPath(group.Second.Path)
 	isLate := !hasTimeFor(now, group, evacuationDuration)
-	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // An offer may be lost.
+	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // A probe of the target may be lost.
 	if current.Liveness == LivenessDown && awaitsQueue(now, group, plan) {
 		return
 	}
@@ -124,7 +124,7 @@ func awaitsQueue(now mesh.Time, group *Group, plan *Plan) bool {
 		reserve = urgentDuration + max(urgentDuration, 2*target.Timeout)
 	case group.IsGreedy:
 		reserve = max(evacuationDuration, 2*target.Timeout)
-	case !group.HasMovableFlow, target.Path.Site != current.Path.Site: // The dwell time or the service's failover delay sets that wait.
+	case group.IsDwelling, target.Path.Site != current.Path.Site: // The dwell time or the service's failover delay sets that wait.
 		return false
 	case plan.isSubjectToGrant(group), group.isLightLocalFault() && !isCostlier: // Even a needless move overloads nothing.
 		return false

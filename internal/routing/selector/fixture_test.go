@@ -167,7 +167,7 @@ func expectOutcome(t *testing.T, name string, plan *selector.Plan, expected outc
 // newGroup returns a group on the first of states, whose fault began age ago.
 func newGroup(flowPolicy *policy.Policy, age time.Duration, states paths) *selector.Group {
 	group := &selector.Group{
-		Policy: flowPolicy, Paths: states, HasMovableFlow: true, ProbingDuration: time.Hour, Elapsed: tickInterval, PathRate: units.Mbit * 50,
+		Policy: flowPolicy, Paths: states, ProbingDuration: time.Hour, Elapsed: tickInterval, PathRate: units.Mbit * 50,
 	}
 	if age != 0 {
 		group.StartTime, group.BreachTime = subtractAge(age), subtractAge(age)

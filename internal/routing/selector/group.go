@@ -15,12 +15,12 @@ type Group struct {
 	Paths []PathState
 	// Second is their second path, which is among Paths if it exists.
 	Second mesh.SecondPath
-	// Offer is a decision that has not taken effect, or the zero value. See Plan.IsTentative for IsOfferTentative.
-	Offer            mesh.Decision
-	IsOfferTentative bool
+	// PendingMove is a decision that has not taken effect, or the zero value. See Plan.IsTentative for IsMoveTentative.
+	PendingMove     mesh.Decision
+	IsMoveTentative bool
 
-	// Whether any flow is outside its dwell time, and whether any is within it.
-	HasMovableFlow, HasDwellingFlow bool
+	// IsDwelling is true if the flows are within their dwell time.
+	IsDwelling bool
 	// MayHaveSecondPath is true if the rate of each flow and the local data plane allow one.
 	MayHaveSecondPath bool
 	// PathRate is the summed rate of all owned flows on the present path.
@@ -128,11 +128,11 @@ func (g *Group) newPair(first *PathState) Pair {
 
 // isLeaving reports whether the flows only wait for the remote site before they leave their present path.
 func (g *Group) isLeaving() bool {
-	return g.Offer.Path.Site != 0 && !g.IsOfferTentative && g.Offer.Path != g.getCurrent().Path
+	return g.PendingMove.Path.Site != 0 && !g.IsMoveTentative && g.PendingMove.Path != g.getCurrent().Path
 }
 
 func (g *Group) isLeavingSilentSite() bool {
-	return g.isLeaving() && g.Offer.Reason == mesh.ReasonPathFailed && g.Offer.Path.Site != g.getCurrent().Path.Site
+	return g.isLeaving() && g.PendingMove.Reason == mesh.ReasonPathFailed && g.PendingMove.Path.Site != g.getCurrent().Path.Site
 }
 
 // getProbedTime returns for how long after startTime the gateway has probed.

@@ -50,7 +50,7 @@ func (p *Planner) planOutage(now mesh.Time, group *Group, plan *Plan) {
 	p.planFailover(now, group, group.listAlternatives(), plan)
 	if len(plan.Targets) > 0 {
 		group.recordAnswer(now, plan.Targets[0].AnswerTime)
-		plan.WithdrawsOffer = group.isLeavingSilentSite()
+		plan.CancelsMove = group.isLeavingSilentSite()
 	} else if group.Service != nil {
 		p.planSiteChange(now, group, plan)
 	}
@@ -59,13 +59,13 @@ func (p *Planner) planOutage(now mesh.Time, group *Group, plan *Plan) {
 	}
 	// Flows within their dwell time need a recent verdict. A slow path has no time for one after another path has answered,
 	// nor has a search that needed several rounds.
-	if group.HasDwellingFlow && (len(plan.Targets) > 0 || current.Timeout > searchTimeout || group.awaitsRelayedAnswer(now)) {
+	if group.IsDwelling && (len(plan.Targets) > 0 || current.Timeout > searchTimeout || group.awaitsRelayedAnswer(now)) {
 		plan.Confirmation = current
 		if second := group.findPath(group.Second.Path); second != nil && second.Liveness > current.Liveness {
 			plan.Confirmation = second
 		}
 	}
-	isBound := !plan.OverridesDwell && !group.HasMovableFlow
+	isBound := !plan.OverridesDwell && group.IsDwelling
 	switch {
 	case len(plan.Targets) == 0:
 		planDefaultPath(now, group, plan)
@@ -165,7 +165,7 @@ func planDefaultPath(now mesh.Time, group *Group, plan *Plan) {
 	if path.Site != 0 && path != group.getCurrent().Path &&
 		group.getProbedTime(now, max(group.StartTime, group.Site.LastRoundTripTime).Add(stallDuration)) >= mesh.MaxMeasurementAge {
 		plan.setDecision(mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath})
-		if group.HasDwellingFlow && plan.Confirmation == nil {
+		if group.IsDwelling && plan.Confirmation == nil {
 			plan.Confirmation = group.getCurrent()
 		}
 	}

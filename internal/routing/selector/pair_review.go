@@ -36,7 +36,7 @@ func (p *Planner) planPairAction(now mesh.Time, group *Group, plan *Plan) bool {
 	case action == pairDropFirst:
 		plan.IsUrgent = reason == mesh.ReasonPathFailed && !hasTimeFor(now, group, urgentDuration)
 		return p.planDrop(now, group, plan, first, second, reason)
-	case group.Second.IsActive() && isDropOverdue(now, group, second): // A pause needs no round trip, and no offer delays it.
+	case group.Second.IsActive() && isDropOverdue(now, group, second): // A pause needs no round trip, and no pending move delays it.
 		plan.setDecision(mesh.Decision{Path: first.Path, Second: mesh.SecondPath{Path: second.Path, IsPaused: true}, Reason: noCause})
 	case action == pairDropSecond && !group.isLeaving():
 		return p.planDrop(now, group, plan, second, first, reason)
@@ -68,22 +68,20 @@ func (p *Planner) planDrop(now mesh.Time, group *Group, plan *Plan, dropped, kep
 	decision, pair := mesh.Decision{Path: kept.Path, Reason: reason, MeasurementAge: now.Sub(kept.Estimate.OldestTime)}, group.newPair(kept)
 	if reason == mesh.ReasonPathFailed && kept.IsPermittedBy(group.Policy) {
 		choice, isSecond := p.chooseSecond(now, &pair, plan), kept == group.getCurrent()
-		hasReplacement, mayPause := p.isWorthChanging(&pair, nil, choice), group.HasDwellingFlow && pair.mayKeep(dropped)
+		hasReplacement, mayPause := p.isWorthChanging(&pair, nil, choice), group.IsDwelling && pair.mayKeep(dropped)
 		// Flows within their dwell time that gave up their first path before its verdict could add no other until that time ends.
 		awaitsVerdict := !isSecond && !dropped.HasFailed && dropped.getRemainingTime(now) > urgentDuration/2
-		mayChange := dropped.HasFailed || group.HasMovableFlow || awaitsVerdict
+		mayChange := dropped.HasFailed || !group.IsDwelling || awaitsVerdict
 		if hasReplacement || mayPause && awaitsVerdict {
 			plan.Confirmation = dropped
 		}
 		switch {
 		case hasReplacement && mayChange:
 			choice.attach(now, &decision)
-			plan.IsTentative = !dropped.HasFailed && !group.HasMovableFlow
-		case mayPause && (isSecond || mayChange && !group.HasMovableFlow):
+			plan.IsTentative = !dropped.HasFailed && group.IsDwelling
+		case mayPause && (isSecond || mayChange):
 			decision.Second = mesh.SecondPath{Path: dropped.Path, IsPaused: true}
 			plan.IsTentative = awaitsVerdict
-		case mayPause && (dropped.HasFailed || awaitsVerdict):
-			plan.SparesDwellingFlows = !plan.IsUrgent // Keeping the path would start a dwell time for the others, so they leave first.
 		}
 	}
 	isNew := decision.Path != group.getCurrent().Path || decision.Second != group.Second
@@ -96,7 +94,7 @@ func (p *Planner) planDrop(now mesh.Time, group *Group, plan *Plan, dropped, kep
 // reviewPair returns what the flows of group, whose second path is second, do next, and the reason for dropping a path.
 func (p *Planner) reviewPair(now mesh.Time, group *Group, second *PathState) (pairAction, mesh.Reason) {
 	pair, isPaused, isReviewDue := new(group.newPair(group.getCurrent())), group.Second.IsPaused, group.IsReviewDue
-	maySaveCost := isReviewDue && !group.HasDwellingFlow // A flow within its dwell time could not take a dropped path back.
+	maySaveCost := isReviewDue && !group.IsDwelling // A flow within its dwell time could not take a dropped path back.
 	if reason := p.findCauseToDropFirst(now, pair, second, maySaveCost); reason != noCause {
 		return pairDropFirst, reason
 	}

@@ -8,11 +8,11 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
-func TestPendingOfferDoesNotKeepCopiesOnDeadSecondPath(t *testing.T) {
+func TestPendingMoveDoesNotKeepCopiesOnDeadSecondPath(t *testing.T) {
 	for silence, expectedPause := range map[time.Duration]bool{2 * time.Second: false, 2100 * time.Millisecond: true} {
 		group := newGroup(voice, 0, paths{newPath(mpls, 10), newPath(isp, 10, withDown, withRoundTripAge(silence))})
 		group.Second.Path, group.MayHaveSecondPath, group.Site.LastRoundTripTime = isp, true, now
-		group.Offer = mesh.Decision{Path: isp2, Reason: mesh.ReasonSLABreach}
+		group.PendingMove = mesh.Decision{Path: isp2, Reason: mesh.ReasonSLABreach}
 		planner := newPlanner()
 		_, plan := planner.Step(now, *group)
 		if decision, _ := planner.DrawMove(now, group, plan); decision.Second.IsPaused != expectedPause {
@@ -48,7 +48,7 @@ func TestPairKeepsItsOptions(t *testing.T) {
 	} {
 		planner, group, second := newPlanner(), newGroup(voice, 0, testCase.paths), testCase.second
 		group.Second, group.MayHaveSecondPath, group.IsReviewDue = second, true, true
-		group.HasDwellingFlow, group.HasMovableFlow = testCase.isDwelling, !testCase.isDwelling
+		group.IsDwelling = testCase.isDwelling
 		for range reviewCount {
 			if _, plan := planner.Step(now, *group); plan.Reason != mesh.ReasonPending {
 				decision, _ := planner.DrawMove(now, group, plan)
@@ -66,7 +66,7 @@ func TestSlowReturnOfASiteLeavesTimeToPauseADeadSecondPath(t *testing.T) {
 		group := newGroup(voice, 0, paths{newPath(mpls, 10), newPath(isp, 10, withDown, withRoundTripAge(8*time.Second))})
 		group.Second.Path, group.MayHaveSecondPath, group.Paths[0].Timeout = isp, true, timeout
 		group.Site.LastRoundTripTime, group.Site.ReturnTime = now, now.Add(-1100*time.Millisecond)
-		group.Offer = mesh.Decision{Path: isp2, Reason: mesh.ReasonSLABreach}
+		group.PendingMove = mesh.Decision{Path: isp2, Reason: mesh.ReasonSLABreach}
 		planner := newPlanner()
 		_, plan := planner.Step(now, *group)
 		if decision, _ := planner.DrawMove(now, group, plan); decision.Second.IsPaused != expectedPause {

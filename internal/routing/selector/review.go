@@ -203,18 +203,6 @@ func (p *Planner) listComparedPaths(group *Group, plan *Plan, ranked *ranking) [
 	return compared.candidates
 }
 
-// offerComparedPath makes a tentative offer of the path that critical flows wait for, so that their move takes no further round trip.
-// Flows that may have a second path are left to planSecondPath, whose offer this one would replace.
-func offerComparedPath(now mesh.Time, group *Group, plan *Plan) {
-	if group.BreachTime == 0 || len(plan.Boosts) == 0 || !group.Policy.IsCritical() || group.MayHaveSecondPath || group.Offer.Path.Site != 0 {
-		return
-	}
-	if current, target := group.getCurrent(), plan.Boosts[0]; target != current && target.IsReady(now) && current.Liveness == LivenessUp {
-		plan.setDecision(mesh.Decision{Path: target.Path, Reason: mesh.ReasonSLABreach, MeasurementAge: now.Sub(target.Estimate.OldestTime)})
-		plan.IsTentative, plan.OverridesDwell = true, false
-	}
-}
-
 func (c *Candidate) isUncertain() bool {
 	return c.Comparison == estimator.ComparisonUnknown || c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount
 }

@@ -63,17 +63,6 @@ func TestReviewOfAPathInBreach(t *testing.T) {
 	}
 }
 
-func TestCriticalFlowsOfferTheirTargetDuringItsComparison(t *testing.T) {
-	for flowPolicy, isOfferExpected := range map[*policy.Policy]bool{voice: true, bulk: false} {
-		group := newGroup(flowPolicy, time.Second,
-			paths{newPath(isp, 30, withHeavyLoss), newPath(mpls, 90, withComparison(estimator.ComparisonUnknown))})
-		if _, plan := newPlanner().Step(now, *group); plan.IsTentative != isOfferExpected || (plan.Reason != mesh.ReasonPending) != isOfferExpected {
-			t.Errorf("priority %d: reason %v and IsTentative %t, expected a tentative offer: %t",
-				flowPolicy.Priority, plan.Reason, plan.IsTentative, isOfferExpected)
-		}
-	}
-}
-
 func TestFlowsOnCellularSearchOnlyWhileAnUnmeteredUplinkWorks(t *testing.T) {
 	for minMeteredCount, expected := range map[uint8]outcome{0: {search: selector.SearchBetter}, 1: {}} {
 		group := newGroup(voice, 0, paths{newPath(lte, 30)})

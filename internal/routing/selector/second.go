@@ -99,8 +99,8 @@ func (p *Planner) chooseSecond(now mesh.Time, pair *Pair, plan *Plan) secondChoi
 // planSecondPath gives the flows of group that are outside their dwell time a second path, or a better one.
 func (p *Planner) planSecondPath(now mesh.Time, group *Group, plan *Plan) {
 	first := group.getCurrent()
-	isDue := group.IsReviewDue && !group.Second.IsActive() || IsAtRisk(first, group.Policy) || group.Offer.Path == first.Path
-	if !isDue || !group.MayHaveSecondPath || !group.HasMovableFlow || group.isLeaving() || !first.IsReady(now) || !first.IsPermittedBy(group.Policy) {
+	isDue := group.IsReviewDue && !group.Second.IsActive() || IsAtRisk(first, group.Policy) || group.PendingMove.Path == first.Path
+	if !isDue || !group.MayHaveSecondPath || group.IsDwelling || group.isLeaving() || !first.IsReady(now) || !first.IsPermittedBy(group.Policy) {
 		return
 	}
 	pair := group.newPair(first)

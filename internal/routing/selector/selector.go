@@ -132,14 +132,12 @@ type Plan struct {
 	IsForced bool
 	// OverridesDwell also moves the flows within their dwell time.
 	OverridesDwell bool
-	// SparesDwellingFlows restricts a plan that is no path change to the flows outside their dwell time.
-	SparesDwellingFlows bool
-	// IsTentative only offers the move to the remote site, so that it takes no round trip once it is due.
+	// IsTentative only keeps the answers of the move's target fresh, so that it takes no round trip once it is due.
 	IsTentative bool
 	// IsUrgent is true if the 3 s of a failover are nearly over.
 	IsUrgent bool
-	// WithdrawsOffer ends the group's offer instead of any move.
-	WithdrawsOffer bool
+	// CancelsMove ends the group's pending move instead of any move.
+	CancelsMove bool
 	// fixedDecision is the decision of a plan that has a reason and no targets.
 	fixedDecision mesh.Decision
 

@@ -11,8 +11,8 @@ func (p *Planner) Step(now mesh.Time, group Group) (Timers, *Plan) {
 	} else {
 		watchOutage(now, &group, plan)
 	}
-	plan.WithdrawsOffer = liveness == LivenessUp && group.isLeavingSilentSite()
-	if plan.WithdrawsOffer || p.planPairAction(now, &group, plan) {
+	plan.CancelsMove = liveness == LivenessUp && group.isLeavingSilentSite()
+	if plan.CancelsMove || p.planPairAction(now, &group, plan) {
 		return group.Timers, plan
 	}
 	if liveness == LivenessUp || liveness == LivenessSuspect {
@@ -25,9 +25,9 @@ func (p *Planner) Step(now mesh.Time, group Group) (Timers, *Plan) {
 	if plan.Reason == mesh.ReasonPending {
 		p.planSecondPath(now, &group, plan)
 	}
-	// Flows that are offered one of the targets have had their turn, and another target would cost a round trip.
-	if offered := plan.findTarget(group.Offer.Path, group.IsOfferTentative); offered != nil && plan.Reason != mesh.ReasonPending {
-		plan.Targets, plan.Share, plan.IsForced = offered, 1, true
+	// Flows with a pending move to one of the targets have had their turn, and another target would cost a round trip.
+	if pending := plan.findTarget(group.PendingMove.Path, group.IsMoveTentative); pending != nil && plan.Reason != mesh.ReasonPending {
+		plan.Targets, plan.Share, plan.IsForced = pending, 1, true
 	}
 	return group.Timers, plan
 }
@@ -35,7 +35,7 @@ func (p *Planner) Step(now mesh.Time, group Group) (Timers, *Plan) {
 // IsSettled reports whether Step would do nothing. It needs only the paths that the flows of group have.
 func (p *Planner) IsSettled(now mesh.Time, group *Group) bool {
 	current := group.getCurrent()
-	if group.IsReviewDue || group.hasFaultTimer() || group.Offer.Path.Site != 0 || group.Service != nil && group.Service.IsWithdrawn ||
+	if group.IsReviewDue || group.hasFaultTimer() || group.PendingMove.Path.Site != 0 || group.Service != nil && group.Service.IsWithdrawn ||
 		current.Liveness != LivenessUp || isCongested(current, group.Policy) || group.MayHaveSecondPath && IsAtRisk(current, group.Policy) {
 		return false
 	}
@@ -51,12 +51,12 @@ func (p *Planner) IsSettled(now mesh.Time, group *Group) bool {
 func (p *Planner) planDeparture(now mesh.Time, group *Group, plan *Plan) {
 	second := group.findPath(group.Second.Path)
 	// The failure of either path permits a change (P5), so flows with a dead second path can leave a brownout.
-	hasFailedSecond := second != nil && second.Liveness == LivenessFailed && group.BreachTime != 0 && group.HasDwellingFlow
+	hasFailedSecond := second != nil && second.Liveness == LivenessFailed && group.BreachTime != 0 && group.IsDwelling
 	isBlocked := p.watchForbiddenPath(now, group, plan)
-	if group.getCurrent().Estimate.SampleCount == 0 || !group.HasMovableFlow && !hasFailedSecond {
+	if group.getCurrent().Estimate.SampleCount == 0 || group.IsDwelling && !hasFailedSecond {
 		return
 	}
-	if isWithdrawn := group.Service != nil && group.Service.IsWithdrawn; isWithdrawn || isBlocked && group.HasMovableFlow {
+	if isWithdrawn := group.Service != nil && group.Service.IsWithdrawn; isWithdrawn || isBlocked && !group.IsDwelling {
 		if p.planWithdrawal(now, group, plan); !isWithdrawn && plan.Reason != mesh.ReasonPending {
 			plan.Reason, plan.IsForced = mesh.ReasonPolicyChange, true
 		}
@@ -78,7 +78,6 @@ func (p *Planner) planDeparture(now mesh.Time, group *Group, plan *Plan) {
 	switch {
 	case plan.Reason == mesh.ReasonPending:
 		plan.Targets = nil
-		offerComparedPath(now, group, plan)
 	case hasFailedSecond:
 		plan.Reason, plan.OverridesDwell = mesh.ReasonPathFailed, true
 	case group.ExitTime == 0 && group.BreachTime != 0 && !group.Policy.IsCritical():
@@ -121,12 +120,12 @@ func (p *Planner) DrawMove(now mesh.Time, group *Group, plan *Plan) (decision me
 	if target.Path.Site != current.Path.Site {
 		pair.Paths = group.Service.OtherPaths
 	}
-	choice, offered := p.chooseSecond(now, &pair, plan), group.findPath(group.Offer.Second.Path)
-	switch isOffered := group.isLeaving() && group.Offer.Path == target.Path; {
-	case isOffered && (!group.Offer.Second.Exists() || offered == current):
-		decision.Second = group.Offer.Second
-	case isOffered && offered != nil && offered.IsReady(now):
-		secondChoice{p.Evaluate(offered, group.Policy), choice.oldestTime}.attach(now, &decision)
+	choice, pending := p.chooseSecond(now, &pair, plan), group.findPath(group.PendingMove.Second.Path)
+	switch isPending := group.isLeaving() && group.PendingMove.Path == target.Path; {
+	case isPending && (!group.PendingMove.Second.Exists() || pending == current):
+		decision.Second = group.PendingMove.Second
+	case isPending && pending != nil && pending.IsReady(now):
+		secondChoice{p.Evaluate(pending, group.Policy), choice.oldestTime}.attach(now, &decision)
 	// Copies that make up for a breach are given up only for a pair that is worth a dwell time.
 	case plan.Reason == mesh.ReasonSLABreach && !p.isWorthChanging(&pair, nil, choice) &&
 		group.Second.IsActive() && (pair.isCovered(second) || second.Liveness == LivenessSuspect):

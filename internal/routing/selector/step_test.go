@@ -15,16 +15,16 @@ var otherSite = mesh.Path{Site: 5}
 
 // step is the part of a plan and its decision that TestStep states. The zero value moves no flow.
 type step struct {
-	reason                      mesh.Reason
-	first                       mesh.Path
-	second                      mesh.SecondPath
-	isTentative, withdrawsOffer bool
+	reason                   mesh.Reason
+	first                    mesh.Path
+	second                   mesh.SecondPath
+	isTentative, cancelsMove bool
 }
 
 func drawStep(planner *selector.Planner, group *selector.Group) step {
 	_, plan := planner.Step(now, *group)
-	if plan.Reason == mesh.ReasonPending || plan.WithdrawsOffer {
-		return step{withdrawsOffer: plan.WithdrawsOffer}
+	if plan.Reason == mesh.ReasonPending || plan.CancelsMove {
+		return step{cancelsMove: plan.CancelsMove}
 	}
 	decision, ok := planner.DrawMove(now, group, plan)
 	if !ok {
@@ -38,7 +38,7 @@ func withService(g *selector.Group) {
 	g.ReachableTime = g.StartTime
 }
 
-func withDwell(g *selector.Group)       { g.HasMovableFlow, g.HasDwellingFlow = false, true }
+func withDwell(g *selector.Group)       { g.IsDwelling = true }
 func withDefaultPath(g *selector.Group) { g.Site.DefaultPath = isp }
 func withRedundancy(g *selector.Group)  { g.MayHaveSecondPath, g.IsReviewDue = true, true }
 
@@ -48,8 +48,8 @@ func withSecondPath(path mesh.Path, isPaused bool) func(*selector.Group) {
 	}
 }
 
-func withOffer(path mesh.Path) func(*selector.Group) {
-	return func(g *selector.Group) { g.Offer = mesh.Decision{Path: path, Reason: mesh.ReasonPathFailed} }
+func withPendingMove(path mesh.Path) func(*selector.Group) {
+	return func(g *selector.Group) { g.PendingMove = mesh.Decision{Path: path, Reason: mesh.ReasonPathFailed} }
 }
 
 func withStall(g *selector.Group) { g.ProbingDuration = time.Second }
@@ -72,11 +72,11 @@ func TestStep(t *testing.T) {
 		"down":                         {newFailingGroup(voice, down, time.Second, good, slower), nil, failover},
 		"down within the dwell time":   {newFailingGroup(bulk, down, time.Second, good), modifiers{withDwell}, prepared},
 		"failed within the dwell time": {newFailingGroup(bulk, failed, 2*time.Second, good), modifiers{withDwell}, failover},
-		"offered target is kept": {
-			newFailingGroup(voice, down, time.Second, good, slower), modifiers{withOffer(isp2)}, step{reason: mesh.ReasonPathFailed, first: isp2},
+		"pending target is kept": {
+			newFailingGroup(voice, down, time.Second, good, slower), modifiers{withPendingMove(isp2)}, step{reason: mesh.ReasonPathFailed, first: isp2},
 		},
-		"offered target has died": {
-			newFailingGroup(voice, down, time.Second, good, newPath(isp2, 10, withDown)), modifiers{withOffer(isp2)}, failover,
+		"pending target has died": {
+			newFailingGroup(voice, down, time.Second, good, newPath(isp2, 10, withDown)), modifiers{withPendingMove(isp2)}, failover,
 		},
 		"before the failover delay": {newFailingGroup(voice, failed, 2999*time.Millisecond), modifiers{withService}, step{}},
 		"at the failover delay": {
@@ -85,10 +85,10 @@ func TestStep(t *testing.T) {
 		"a stall restarts the failover delay":    {newFailingGroup(voice, failed, time.Minute), modifiers{withService, withStall}, step{}},
 		"the site or a relay has just restarted": {newFailingGroup(voice, failed, 3*time.Second), modifiers{withService, withRestart}, step{}},
 		"site returns during a change of site": {
-			newFailingGroup(voice, failed, 4*time.Second, good), modifiers{withService, withOffer(otherSite)}, step{withdrawsOffer: true},
+			newFailingGroup(voice, failed, 4*time.Second, good), modifiers{withService, withPendingMove(otherSite)}, step{cancelsMove: true},
 		},
 		"path returns during a change of site": {
-			newGroup(voice, 0, paths{newPath(mpls, 30)}), modifiers{withService, withOffer(otherSite)}, step{withdrawsOffer: true},
+			newGroup(voice, 0, paths{newPath(mpls, 30)}), modifiers{withService, withPendingMove(otherSite)}, step{cancelsMove: true},
 		},
 		"silent for under a window": {newFailingGroup(voice, failed, 9999*time.Millisecond), modifiers{withDefaultPath}, step{}},
 		"silent for a window": {
@@ -135,7 +135,7 @@ func drawGroup(random *rand.Rand) *selector.Group {
 		time.Duration(random.IntN(2)*random.IntN(12000))*time.Millisecond, drawPaths(random))
 	group.FirstAnswerTime, group.SearchTime = group.StartTime, group.StartTime
 	for _, modify := range []func(*selector.Group){
-		withService, withDwell, withDefaultPath, withRedundancy, withStall, withOffer(isp2), withSecondPath(isp, random.IntN(2) == 0),
+		withService, withDwell, withDefaultPath, withRedundancy, withStall, withPendingMove(isp2), withSecondPath(isp, random.IntN(2) == 0),
 		func(g *selector.Group) { withLiveness(selector.Liveness(2 + random.IntN(3)))(&g.Paths[0]) },
 	} {
 		if random.IntN(3) == 0 {

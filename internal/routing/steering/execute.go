@@ -36,7 +36,7 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, groups []*flow.Group,
 // moveGroup starts the move of plan, and reports whether it is the group's turn.
 func (s *Steering) moveGroup(now mesh.Time, plan *selector.Plan, group *flow.Group, described *selector.Group) bool {
 	switch {
-	case plan.WithdrawsOffer:
+	case plan.CancelsMove:
 		s.cancelMove(group)
 		return false
 	case plan.Reason == mesh.ReasonPending || plan.Share == 0:

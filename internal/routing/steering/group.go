@@ -19,9 +19,9 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 	described := selector.Group{
 		Policy: flowPolicy, Paths: s.states, Second: group.Second, Timers: u.timers, Elapsed: s.elapsed,
 		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
-		HasDwellingFlow: group.IsDwelling(now),
+		IsDwelling: group.IsDwelling(now),
 	}
-	described.Offer, described.IsOfferTentative = s.GetPendingMove(group)
+	described.PendingMove, described.IsMoveTentative = s.GetPendingMove(group)
 	return described
 }
 
@@ -36,11 +36,11 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 		s.monitorSecondPaths(&described.Paths[0], described.Policy)
 	}
 	s.states = s.appendPathStates(s.states, now, site, u.path, group.Second.Path)
-	described.Paths, described.HasMovableFlow, described.ProbingDuration = s.states, !group.IsDwelling(now), s.prober.ProbingDuration(now, 0)
+	described.Paths, described.ProbingDuration = s.states, s.prober.ProbingDuration(now, 0)
 	for _, other := range u.groups {
 		described.PathRate += other.Rate()
 	}
-	if !described.Policy.IsCritical() && described.HasMovableFlow && u.monitor != nil {
+	if !described.Policy.IsCritical() && !described.IsDwelling && u.monitor != nil {
 		s.describeCapacities(now, group, described)
 	}
 	described.HasMoved, described.IsHeld = group.HasMoved(), group.IsHeld(now)
