@@ -46,6 +46,9 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
 		GetSegmentRoutes:  func(segment mesh.SegmentID) *rib.Table { return d.gateway.Routes().Table(segment) },
 		OpenSegmentDevice: devices.OpenSegmentDevice,
+		OnStrayPacket: func(now mesh.Time, packet forwarder.StrayPacket) {
+			d.gateway.Speaker().HandleStrayPacket(now, packet.Sender, packet.Segment, packet.Destination)
+		},
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane

@@ -97,6 +97,7 @@ func (f *Forwarder) Advance(now mesh.Time, active *rib.Table, isCatchingUp bool)
 	}
 	f.serveRequests(now)
 	f.publishEvents()
+	f.publishStrayPackets(now)
 	if now >= f.core.reviewTime {
 		f.core.reviewTime = now.Add(reviewInterval)
 		f.Connections().ReviewServiceSites(now, func(site conntrack.ServiceSite, startTime mesh.Time) conntrack.SiteHealth {

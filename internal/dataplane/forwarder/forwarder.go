@@ -58,6 +58,8 @@ type Options struct {
 	Adapter PeerAdapter
 	// OnEvent receives the decisions and moves of the forwarder's flows (events.go). Advance calls it, unless it is nil.
 	OnEvent func(flow.Event)
+	// OnStrayPacket receives the packets from peers for addresses that the local site lacks. Advance calls it, unless it is nil.
+	OnStrayPacket func(now mesh.Time, packet StrayPacket)
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -79,6 +81,7 @@ type Forwarder struct {
 	held         heldFlows
 	events       flowEvents
 	refusals     refusalReporter
+	strays       strayQueue
 	copies       copyStates
 	standbys     standbyState
 	counters     counters

@@ -99,6 +99,21 @@ func TestAddressesOutsideThePrefixesAreDropped(t *testing.T) {
 	m.client.transferPackets(m.server, newPacket(serverTuple, 0))
 }
 
+func TestStrayPacketIsReportedWithItsSender(t *testing.T) {
+	m := newTestMesh(t)
+	var reports []StrayPacket
+	m.server.options.OnStrayPacket = func(_ mesh.Time, packet StrayPacket) { reports = append(reports, packet) }
+	tuple := ippackettest.NewTuple(policy.ProtocolTCP, "10.0.3.2:1", "192.0.2.1:80")
+	for range 2 {
+		m.sendFromClient(relayedPath, encodePayload(newPacket(tuple, 0)))
+	}
+	m.server.expectDrops(DropNoRoute, 2)
+	m.server.publishStrayPackets(0)
+	if len(reports) == 0 || reports[0] != (StrayPacket{Sender: 3, Destination: tuple.Destination.Addr()}) {
+		t.Errorf("reports %+v, expected one from site 3 for %v", reports, tuple.Destination.Addr())
+	}
+}
+
 func TestFragmentsAndICMPErrorsFollowTheirFlow(t *testing.T) {
 	m := newTestMesh(t)
 	first := ippackettest.MarkFragment(newPacket(serverTuple, 0, 1, 2, 3, 4), 7, 0)

@@ -257,8 +257,11 @@ func (w *ingress) checkAddresses(sender packetSender) bool {
 		return true
 	case sender.routes != nil && !sender.routes.OwnsAddress(sender.site, sender.source):
 		w.countDrop(DropForeignSource)
-	case sender.routes == nil || !sender.routes.OwnsAddress(w.options.Site, sender.destination):
+	case sender.routes == nil:
 		w.countDrop(DropNoRoute)
+	case !sender.routes.OwnsAddress(w.options.Site, sender.destination):
+		w.countDrop(DropNoRoute)
+		w.queueStrayPacket(StrayPacket{sender.site, sender.routes.Segment, sender.destination})
 	default:
 		w.lastSender = sender
 		return true

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sort"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -15,12 +16,14 @@ import (
 )
 
 const (
-	// maxQuietSpreadTime applies if no fault but a kill has been active, and no gateway has stopped or started, for maxSpreadTime.
+	// maxQuietSpreadTime applies if, for maxSpreadTime, no link has been overloaded and the only faults have been lasting kills.
 	maxQuietSpreadTime = time.Second
 	// maxSpreadTime applies while a path with a delivery of minSpreadDelivery and a round trip of maxSpreadRoundTrip joins the two sites.
 	maxSpreadTime      = 15 * time.Second
 	minSpreadDelivery  = 0.9
 	maxSpreadRoundTrip = 500 * time.Millisecond
+	// spreadSampleInterval is the resolution at which the paths are judged, with their queues.
+	spreadSampleInterval = 50 * time.Millisecond
 
 	// A site may damp a route that it has withdrawn dampedWithdrawalCount times within dampingWindow, until maxDampingTime after the last.
 	dampedWithdrawalCount = 4
@@ -144,7 +147,9 @@ func (c *checker) checkRouteSpread(trace *routeTrace) {
 		c.countCheck(&c.Routes, version.time)
 		for _, stale := range trace.listPeriods(!version.isPresent) {
 			stale = stale.Intersect(expected)
-			stale.Start += c.getTolerance()
+			if stale.Start += c.getTolerance(); stale.End-stale.Start < maxQuietSpreadTime {
+				continue
+			}
 			if endTime, limit := c.findLateSpread(trace, stale); limit > 0 {
 				c.addViolation(&c.Routes, endTime, trace.observer, fmt.Sprintf("%s, which changed at %v, although the two sites were connected for over %v",
 					c.describeRoute(trace, !version.isPresent), version.time, limit))
@@ -172,18 +177,14 @@ func (t *routeTrace) listPeriods(isPresent bool) (intervals []history.Interval) 
 // findLateSpread returns the first time in stale at which a limit on the spread had passed, and that limit. It is 0 if there is none.
 func (c *checker) findLateSpread(trace *routeTrace, stale history.Interval) (endTime, limit time.Duration) {
 	connectedTime := stale.Start
-	for instant := stale.Start; instant < stale.End; {
-		_, observerPeriod := c.model.GetProcessState(trace.observer, instant)
-		_, originPeriod := c.model.GetProcessState(trace.origin, instant)
-		for part := range c.model.SplitByEpoch(history.Interval{Start: instant, End: min(stale.End, observerPeriod.End, originPeriod.End)}) {
-			switch instant = part.End; {
-			case !c.areConnected(trace, part.Start):
-				connectedTime = part.End
-			case part.End-connectedTime > maxSpreadTime:
-				return connectedTime + maxSpreadTime, maxSpreadTime
-			case part.End-connectedTime > maxQuietSpreadTime && c.isQuiet(history.Interval{Start: part.End - maxSpreadTime, End: part.End}):
-				return part.End, maxQuietSpreadTime
-			}
+	for instant := stale.Start; instant < stale.End; instant += spreadSampleInterval {
+		switch {
+		case !c.areConnected(trace, instant):
+			connectedTime = instant + spreadSampleInterval
+		case instant-connectedTime >= maxSpreadTime:
+			return instant, maxSpreadTime
+		case instant-connectedTime >= maxQuietSpreadTime && c.isQuiet(history.Interval{Start: instant - maxSpreadTime, End: instant}):
+			return instant, maxQuietSpreadTime
 		}
 	}
 	return 0, 0
@@ -193,7 +194,8 @@ func (c *checker) areConnected(trace *routeTrace, instant time.Duration) bool {
 	if isRunning := c.model.IsRunning(trace.observer, instant); !isRunning || trace.observer == trace.origin {
 		return isRunning
 	}
-	for _, quality := range c.model.GetUnloadedSnapshot(instant).Paths(trace.observer, trace.origin, nil) {
+	for path := range c.model.GetUnloadedSnapshot(instant).Paths(trace.observer, trace.origin, nil) {
+		quality := c.model.MeasureRoute(groundtruth.NewSymmetricRoute(trace.observer, path), instant)
 		if quality.Forward.MeanDelivery*quality.Reverse.MeanDelivery >= minSpreadDelivery && quality.Latency() <= maxSpreadRoundTrip {
 			return true
 		}
@@ -201,13 +203,24 @@ func (c *checker) areConnected(trace *routeTrace, instant time.Duration) bool {
 	return false
 }
 
-// isQuiet reports whether interval has no fault but kills that span all of it.
+// isQuiet reports whether interval has no overloaded link, and no fault but kills that span all of it.
 func (c *checker) isQuiet(interval history.Interval) bool {
-	return !slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
+	return !c.hasOverload(interval) && !slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
 		isLastingKill := activation.Event.Action == scenario.ActionKill && activation.Start <= interval.Start && activation.End >= interval.End
 		if activation.Event.Action == scenario.ActionRebind {
 			return interval.Contains(activation.Start)
 		}
 		return !activation.Event.Action.ChangesRoutes() && !isLastingKill && activation.Overlaps(interval)
 	})
+}
+
+// hasOverload relies on an overloaded link's queue changing, and so being sampled, at least once in interval.
+func (c *checker) hasOverload(interval history.Interval) bool {
+	links := c.model.History.Links
+	for index := sort.Search(len(links), func(index int) bool { return links[index].Time >= interval.Start }); index < len(links); index++ {
+		if links[index].Overloaded || links[index].Time >= interval.End {
+			return links[index].Time < interval.End
+		}
+	}
+	return false
 }

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/history"
 	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -46,6 +47,10 @@ func TestRoutes(t *testing.T) {
 		"split never converges":         {split, recordRoute(0.5, 56), "connected for over 15s"},
 		"flapping route is damped":      {flapping, recordRoute(0.5, 20.5, 21.5, 22.5, 23.5, 24.5, 25.5, 26.5, 86), ""},
 		"damping never ends":            {flapping, recordRoute(0.5, 20.5, 21.5, 22.5, 23.5, 24.5, 25.5, 26.5), "lacks 100.64.0.0/24"},
+		"overloaded link": {events, func(b *fixture.Builder) {
+			recordRoute(0.9, 22)(b)
+			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastMPLSTrunkOut, Overloaded: true})
+		}, ""},
 		"route is not permitted": {
 			[]string{"{action: announce, sites: {name: dc-west}, prefixes: [100.0.0.0/8]}"}, recordRoute(0.5), "outside that site's permitted prefixes",
 		},

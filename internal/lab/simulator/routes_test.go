@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 var runsRouteMutants = flag.Bool("route-mutants", false, "build and simulate the deliberately broken gateways of TestRouteCheckerFindsMutants")
@@ -41,6 +43,20 @@ func TestRoutesKeepTheirPromise(t *testing.T) {
 	}
 	if verdict := simulateScenario(t, s).Promises.Routes; verdict.Violations > 0 || verdict.Checked < 100 {
 		t.Errorf("%d checks of routes with the violations %+v, expected at least 100 and none", verdict.Checked, verdict.Examples)
+	}
+}
+
+// In this seed a region's trunk is so overloaded that probes of the relays pass at times, but no update does.
+func TestRoutesSpreadWithinARegionBehindAnOverloadedTrunk(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: new(uint64(930024))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Duration = 40 * time.Second
+	if verdict := simulateScenario(t, s).Promises.Routes; verdict.Violations > 0 {
+		t.Errorf("violations %+v, expected none", verdict.Examples)
 	}
 }
 

@@ -88,7 +88,7 @@ func New(now mesh.Time, options Options) *Speaker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Speaker{
 		options: options, config: options.Config, startTime: now, isEnabled: hasAnnouncingSite(options.Config),
-		database: database{entries: map[rib.Origin]*announcement{}, digests: map[mesh.SegmentID]uint64{}},
+		database: database{entries: map[rib.Origin]*announcement{}, digests: map[mesh.SegmentID]uint64{}, cursor: 1},
 		origin:   origin{segments: map[mesh.SegmentID]*localSegment{}, deadline: mesh.Never},
 		topology: topology{upstreamTime: now}, copies: newStoredCopies(options.Storage),
 		linkBySite: map[mesh.SiteID]*link{}, linkDeadline: mesh.Never,

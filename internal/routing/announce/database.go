@@ -28,7 +28,7 @@ const (
 type database struct {
 	entries map[rib.Origin]*announcement
 	order   list.List                 // of *announcement, by ascending changeIndex
-	cursor  uint64                    // the index of the last change
+	cursor  uint64                    // the index of the last change; it starts at 1, so that 0 stands for a neighbor in an unknown state
 	digests map[mesh.SegmentID]uint64 // over the origins and their sequence numbers, in any order
 }
 

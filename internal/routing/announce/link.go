@@ -26,6 +26,8 @@ const (
 	maxRetryInterval = 30 * time.Second
 	// minOutageDuration exceeds the exchange of hellos, so that those which start a link do not abandon its first transfer.
 	minOutageDuration = time.Second
+	// stallTimeout covers several retransmissions.
+	stallTimeout = 2 * time.Second
 	// timerResolution lets the deadlines of a relay's links share wake-ups.
 	timerResolution = mesh.Time(10 * time.Millisecond)
 )
@@ -60,6 +62,8 @@ type link struct {
 	remoteSegments []mesh.SegmentID // those that the neighbor needs
 
 	hello retryTimer
+	// waitTime is when the oldest hello or update since the neighbor's last answer left, or 0.
+	waitTime mesh.Time
 
 	ackedCursor             uint64
 	ackedSerial, sentSerial uint64
@@ -81,6 +85,11 @@ func (t retryTimer) getDeadline() mesh.Time {
 		return mesh.Never
 	}
 	return t.sendTime
+}
+
+// isStalled reports whether the neighbor leaves messages unanswered, as one behind an overloaded trunk does although some probes pass.
+func (l *link) isStalled(now mesh.Time) bool {
+	return l.waitTime != 0 && now.Sub(l.waitTime) >= stallTimeout
 }
 
 func (s *Speaker) addLink(site mesh.SiteID) *link {
@@ -164,7 +173,7 @@ func (s *Speaker) handleHello(now mesh.Time, l *link, hello *message) {
 	case !hello.isReply:
 		s.sendAnswer(now, l.site, s.newHello(l, true))
 	case hello.echoedEpoch == l.localEpoch:
-		if l.hello = (retryTimer{}); l.localHold == holdTemporary {
+		if l.hello, l.waitTime = (retryTimer{}), 0; l.localHold == holdTemporary {
 			l.hello.sendTime = now.Add(holdRenewalInterval)
 		}
 	case l.hello.sendTime == 0:
@@ -220,7 +229,7 @@ func (s *Speaker) handleAck(l *link, ack *message) {
 	if ack.serial <= l.ackedSerial || ack.serial > l.sentSerial || ack.cursor > s.database.cursor {
 		return
 	}
-	l.ackedSerial, l.ackedCursor, l.requests = ack.serial, max(l.ackedCursor, ack.cursor), ack.requests
+	l.ackedSerial, l.ackedCursor, l.requests, l.waitTime = ack.serial, max(l.ackedCursor, ack.cursor), ack.requests, 0
 	if ack.serial == l.sentSerial {
 		l.update, l.bulk = retryTimer{}, nil
 	}
@@ -267,6 +276,12 @@ func (s *Speaker) advanceLink(now mesh.Time, l *link) {
 		s.transmit(now, l.site, &l.hello, s.newHello(l, false).encode())
 	}
 	deadline := min(l.hello.getDeadline(), s.advanceUpdate(now, l))
+	// The first attempt of a long update may take any time on a slow line.
+	if l.hello.attempt == 0 && (l.update.attempt == 0 || l.bulk != nil && l.update.attempt == 1) {
+		l.waitTime = 0
+	} else if l.waitTime == 0 {
+		l.waitTime = now
+	}
 	if l.remoteHold == holdTemporary {
 		deadline = min(deadline, l.remoteHoldExpiry)
 	}

@@ -32,7 +32,7 @@ const (
 	fallbackRotating // any site, replaced after each fallbackTimeout
 	fallbackLivePeer // a site with flows to this one, which needs its routes first
 	fallbackAnySite
-	fallbackSecondSite
+	fallbackSameRegion // It needs no trunk.
 	fallbackCount
 )
 
@@ -113,6 +113,9 @@ func (s *Speaker) holdUpstreamLinks(now mesh.Time) (reachableCount, expectedCoun
 	if ownIndex < 0 {
 		for _, relay := range s.config.HomeRelays(s.options.Site) {
 			if s.isReachable(now, relay) && s.holdLink(now, relay, holdPermanent) {
+				if s.linkBySite[relay].remoteEpoch == 0 { // The relay has not answered yet.
+					return 0, 1
+				}
 				return 1, 1
 			}
 		}
@@ -158,6 +161,13 @@ func (s *Speaker) drawFallbackSite(now mesh.Time, index int) mesh.SiteID {
 		}
 	case fallbackLivePeer:
 		candidates = s.options.Network.AppendLivePeers(now, nil)
+	case fallbackSameRegion:
+		region := s.config.Site(s.options.Site).Region
+		for site := range s.config.InstalledSites() {
+			if site.Region == region && site.ID != s.options.Site {
+				candidates = append(candidates, site.ID)
+			}
+		}
 	}
 	if len(candidates) > 0 {
 		return candidates[s.options.Random.IntN(len(candidates))]
@@ -175,7 +185,7 @@ func (s *Speaker) speaksProtocol(site mesh.SiteID) bool {
 	return s.options.Network.GetMaxFeatureLevel(site) >= config.LevelRoutes
 }
 
-// holdLink keeps the link to site, which it creates once site is reachable, and reports whether it is.
+// holdLink keeps the link to site, which it creates once site is reachable, and reports whether it is and answers.
 // A hello follows each outage, because the neighbor may have restarted or backed off.
 func (s *Speaker) holdLink(now mesh.Time, site mesh.SiteID, hold linkHold) bool {
 	l, isReachable := s.linkBySite[site], s.isReachable(now, site)
@@ -189,5 +199,5 @@ func (s *Speaker) holdLink(now mesh.Time, site mesh.SiteID, hold linkHold) bool 
 		s.scheduleHello(now, l)
 	}
 	l.localHold, l.isReachable, s.topology.heldSites = hold, isReachable, append(s.topology.heldSites, site)
-	return isReachable
+	return isReachable && !l.isStalled(now)
 }

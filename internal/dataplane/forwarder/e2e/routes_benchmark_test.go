@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,7 +46,22 @@ func BenchmarkLearnedRoutes(b *testing.B) {
 		m.runCommand(m.client, arguments)
 		b.ReportMetric(float64(time.Since(startTime).Milliseconds()), name+"-ms")
 	}
-	b.ReportMetric(float64(m.measureWithdrawal().Milliseconds()), "withdrawal-ms")
+	b.ReportMetric(float64(m.measureWithdrawal(movedPrefix, movedIPv4).Milliseconds()), "withdrawal-ms")
+
+	// Site 1 withdraws about 100 other routes a second, so it signs in batches.
+	m.sites[1].gateway.startScript(`while read -r _ _ prefix _; do ip route delete $prefix table 100; sleep 0.007; done < %q`,
+		filepath.Join(m.sites[1].directory, "routes.txt"))
+	var delays []time.Duration
+	for index := range 10 {
+		prefix, address := fmt.Sprintf("10.64.%d.0/24", 10+index), fmt.Sprintf("10.64.%d.2", 10+index)
+		for _, site := range m.sites[1:3] {
+			site.host.runScript("ip address add %s dev lo", address)
+			site.gateway.runScript("for table in main 100; do ip route add %s via 10.0.%d.2 table $table; done", prefix, site.id)
+		}
+		m.waitForSite(address, "site-1")
+		delays = append(delays, m.measureWithdrawal(prefix, address))
+	}
+	b.ReportMetric(float64(slices.Max(delays).Milliseconds()), "busy-withdrawal-max-ms")
 }
 
 func readResidentSize(tb testing.TB, site *testSite) int {
@@ -60,8 +76,8 @@ func readResidentSize(tb testing.TB, site *testSite) int {
 	return status.ResidentMemory()
 }
 
-// measureWithdrawal returns the time from site 1's withdrawal of movedPrefix until an established UDP flow reaches site 2.
-func (m routeMesh) measureWithdrawal() time.Duration {
+// measureWithdrawal returns the time from site 1's withdrawal of prefix until an established UDP flow to address reaches site 2.
+func (m routeMesh) measureWithdrawal(prefix, address string) time.Duration {
 	var receiver, sender net.Conn
 	m.sites[2].host.runInside(func() (err error) {
 		receiver, err = net.ListenUDP("udp", &net.UDPAddr{Port: markedPort})
@@ -69,7 +85,7 @@ func (m routeMesh) measureWithdrawal() time.Duration {
 	})
 	defer receiver.Close()
 	m.client.host.runInside(func() (err error) {
-		sender, err = net.Dial("udp", net.JoinHostPort(movedIPv4, fmt.Sprint(markedPort)))
+		sender, err = net.Dial("udp", net.JoinHostPort(address, fmt.Sprint(markedPort)))
 		return err
 	})
 	defer sender.Close()
@@ -81,7 +97,7 @@ func (m routeMesh) measureWithdrawal() time.Duration {
 		}
 	}()
 	time.Sleep(2 * time.Second)
-	m.sites[1].gateway.runScript("ip route delete %s table 100", movedPrefix)
+	m.sites[1].gateway.runScript("ip route delete %s table 100", prefix)
 	startTime := time.Now()
 	_ = receiver.SetReadDeadline(startTime.Add(time.Minute))
 	if _, err := receiver.Read(make([]byte, 1)); err != nil {
