@@ -142,17 +142,13 @@ func BenchmarkVeltora(b *testing.B) {
 	}
 }
 
-// A change of timing can make one of these seeds pass without fixing its cause.
-func TestUntracedSeedsAreExpectedToViolateAPromise(t *testing.T) {
+// This seed has failed with every design since release 0.3. A change of timing can still make it pass without fixing its cause.
+func TestUntracedSeedIsExpectedToViolateAPromise(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for _, seed := range []uint64{930090, 930104, 930132, 930159, 930369, 930393} {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed, OmitsRandomRoutes: true})
-			if err != nil {
-				t.Fatal(err)
-			}
-			knownbug.ExpectFailure(t, 712, simulateScenario(t, s).Err())
-		})
+	t.Parallel()
+	s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: new(uint64(930132)), OmitsRandomRoutes: true})
+	if err != nil {
+		t.Fatal(err)
 	}
+	knownbug.ExpectFailure(t, 712, simulateScenario(t, s).Err())
 }

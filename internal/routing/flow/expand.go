@@ -87,7 +87,12 @@ func (t *Table) handleGroupEvent(event pathgroup.Event) {
 			t.handleSplit(now, flow, group)
 		}
 	case pathgroup.EventConfirmed:
-		t.reportRestoration(now, getFlow(event.Member), 0)
+		if flow := getFlow(event.Member); group.IsOwned {
+			t.reportRestoration(now, flow, 0)
+		} else if flow != nil {
+			group.changeTime = now
+			t.reportChange(flow)
+		}
 	case pathgroup.EventAnswered:
 		t.handleAnswer(now, event.Answer, group)
 	}
@@ -162,9 +167,9 @@ func (t *Table) handleSplit(now mesh.Time, flow *Flow, child *Group) {
 
 // endFlow removes a flow that has a path, and emits event, of which it sets the kind.
 func (t *Table) endFlow(now mesh.Time, flow *Flow, event Event) {
-	t.reportChange(flow)
-	if event.Kind = EventClosed; flow.isInbound() {
-		event.Kind = EventUnbound
+	if event.Kind = EventUnbound; !flow.isInbound() {
+		event.Kind = EventClosed
+		t.reportChange(flow)
 	}
 	flow.countEligibility(-1)
 	t.slots.removeFlow(flow)
@@ -204,7 +209,7 @@ func (t *Table) continueChanges() {
 func (t *Table) continueChange(group *Group) {
 	for group.reportIndex = min(group.reportIndex, group.CountMembers()); group.reportIndex > 0 && t.changes.budget > 0; t.changes.budget-- {
 		group.reportIndex--
-		if flow := getFlow(group.GetMember(group.reportIndex)); flow != nil {
+		if flow := getFlow(group.GetMember(group.reportIndex)); flow != nil && !flow.member.IsOrphan() {
 			t.reportChange(flow)
 		}
 	}

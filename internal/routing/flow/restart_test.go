@@ -166,3 +166,26 @@ func TestRebootReturnsATupleToTheSiteThatItMovedTo(t *testing.T) {
 		expectEqual(t, "moves", len(f.listEvents(f.owner, flow.EventMoved)), 1)
 	}
 }
+
+func TestClosedFlowDoesNotFollowALaterMoveAtTheRemoteSite(t *testing.T) {
+	t.Parallel()
+	for _, restartsOwner := range []bool{false, true} {
+		f := newFixture(t)
+		f.openFlow(f.newRequest(1))
+		f.owner.IsUplinkFailed[0] = true
+		f.RunFor(3 * time.Second)
+		closed, kept := f.openFlow(f.newRequest(2)), f.openFlow(f.newRequest(3))
+		f.expectNoError(f.owner.Flows().Close(f.Now, f.owner.Flows().FindByTuple(f.newRequest(1).Tuple).ID()))
+		f.RunFor(time.Second)
+		setCutOff(f.owner, true)
+		f.expectNoError(f.owner.Flows().Close(f.Now, closed.ID))
+		expectEqual(t, "reason", f.runUntilMove(15*time.Second).Decision.Reason, mesh.ReasonDefaultPath)
+		if f.events[f.remote] = nil; restartsOwner {
+			f.owner.Restart(t)
+		}
+		setCutOff(f.owner, false)
+		f.RunFor(2 * time.Second)
+		expectEqual(t, "flow that moves at the remote site", f.getOnlyEvent(f.remote, flow.EventRebound).ID, kept.ID)
+		f.expectSymmetry(kept.ID)
+	}
+}

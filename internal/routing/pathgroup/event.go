@@ -23,7 +23,8 @@ const (
 	EventSplit
 	// EventAnswered reports the end of a query. Group is the tuple's group or mirror, or nil.
 	EventAnswered
-	// EventConfirmed reports that the remote site has an owned member of an earlier process, on the present paths of its group.
+	// EventConfirmed reports that the remote site has an owned member of an earlier process, on the present paths of its group,
+	// or that an inbound member is no longer an orphan.
 	EventConfirmed
 )
 

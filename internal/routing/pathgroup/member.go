@@ -39,6 +39,9 @@ func (m *Member) Group() *Group { return m.group }
 // IsSplitting reports whether m waits for the end of SplitMember.
 func (m *Member) IsSplitting() bool { return m.pendingGroup != nil }
 
+// IsOrphan reports whether m is an inbound member that its owner has not sent again since a restart. It may have ended there.
+func (m *Member) IsOrphan() bool { return m.group != nil && !m.group.IsOwned && m.recordSequence == 0 }
+
 // Version returns that of the flow's last decision: its placement, or a later move of its group. m must not have ended.
 func (m *Member) Version() uint64 { return max(m.version, m.group.Version) }
 

@@ -266,6 +266,10 @@ func (p *peer) getServiceTime() mesh.Time {
 }
 
 func (o *outbox) handleTimeouts(now mesh.Time, p *peer) {
+	// A silent site gets all that it lacks in one update, so that it sees no move before the end of a member that preceded it.
+	if p.attempt >= lossAttempt && slices.ContainsFunc(p.updates, func(update sentUpdate) bool { return now >= update.deadline }) {
+		p.expediteTimeouts(now)
+	}
 	previousCount := p.inFlightCount
 	for index := range p.updates {
 		if update := &p.updates[index]; now >= update.deadline {

@@ -126,6 +126,11 @@ func (t *Table) handleUpdate(now mesh.Time, path mesh.Path, update *wire.GroupMe
 	defer t.outbox.recordArrival(now, path)
 	ack := wire.GroupMessage{Type: wire.MessageGroupAck, Sequence: update.Sequence}
 	var queryIndexes []uint16
+	for index := range records { // A member that has ended must not follow a later move of its group.
+		if records[index].Kind == wire.RecordLeave {
+			t.applyRecord(now, path.Site, update.Sequence, &records[index])
+		}
+	}
 	for index := range records {
 		if records[index].Kind == wire.RecordQuery && len(queryIndexes) < maxQueriesPerUpdate {
 			queryIndexes = append(queryIndexes, uint16(index))
@@ -240,10 +245,11 @@ func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, reco
 		t.addInboundMember(now, mirror, sequence, record)
 		return true
 	}
-	if member.recordSequence == 0 {
+	wasOrphan := member.IsOrphan()
+	if member.recordSequence = sequence; wasOrphan {
 		state.orphanCount--
+		defer t.emitEvent(now, Event{Kind: EventConfirmed, Group: mirror, Member: member})
 	}
-	member.recordSequence = sequence
 	t.changeMemberRate(member, record.Member.Rate)
 	if previous := member.group; previous != mirror {
 		t.unlinkMember(member)
