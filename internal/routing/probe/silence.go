@@ -193,7 +193,8 @@ func (p *Shard) suspectDenseStream(now mesh.Time, monitor *Monitor) {
 // On a lossy path chance explains that, and on a full one the queue.
 func (p *Shard) reviewOverdueTest(now mesh.Time, monitor *Monitor) mesh.Time {
 	t := &monitor.test
-	if p.onSuspicion == nil || !t.isMiss || t.requestCount == 0 || t.isReported || monitor.isLossy || !monitor.CarriesFlows() || monitor.IsQueueing(now) {
+	if p.onSuspicion == nil || !t.isMiss || t.requestCount == 0 || t.isReported ||
+		monitor.isLossy || !monitor.CarriesFlows() || monitor.IsQueueing(now) {
 		return mesh.Never
 	}
 	if !monitor.IsOverdue(now) {

@@ -135,12 +135,16 @@ func (c *Controller) endEpisode(e *episode) {
 	}
 }
 
-// deleteEndedEpisodes ends the episodes whose path has completed a round trip that began after the suspicion, or has no flows.
+// hasAnswered reports whether the path has completed a round trip that began after the suspicion.
+func (e *episode) hasAnswered() bool {
+	return e.monitor.State() == probe.StateAlive && e.monitor.LastRoundTripTime() > e.startTime
+}
+
+// deleteEndedEpisodes ends the episodes whose path has answered or has no flows.
 func (c *Controller) deleteEndedEpisodes(now mesh.Time) {
 	c.episodes = slices.DeleteFunc(c.episodes, func(e *episode) bool {
-		hasAnswered := e.monitor.State() == probe.StateAlive && e.monitor.LastRoundTripTime() > e.startTime
 		isIdle := e.rates == Rates{} && !e.monitor.CarriesFlows() && now.Sub(e.startTime) >= bindingTimeout
-		hasEnded := hasAnswered || isIdle || e.monitor.IsRemoved()
+		hasEnded := e.hasAnswered() || isIdle || e.monitor.IsRemoved()
 		if hasEnded {
 			c.endEpisode(e)
 		}
@@ -193,7 +197,7 @@ func (c *Controller) HandleProbe(path mesh.Path) {
 		return
 	}
 	for _, monitor := range c.options.Probes.FindPeer(path.Site).Monitors() {
-		if e := c.episodesByPath[monitor.Path]; e != nil && e.awaitsAnswer {
+		if e := c.episodesByPath[monitor.Path]; e != nil && e.awaitsAnswer && !e.hasAnswered() {
 			e.hasNewInput, c.hasNewInput = true, true
 		}
 	}

@@ -56,7 +56,8 @@ func TestCountersKeepTheirValuesUntilTheNextReportOfTheirPath(t *testing.T) {
 			t.Errorf("path %+v has the counters %+v, expected %+v", path, counters, expected)
 		}
 	}
-	if expiryTime := (reportTime + 1).Add(maxReadingAge); dataPlane.selectAttachment(expiryTime) == nil || dataPlane.selectAttachment(expiryTime+1) != nil {
+	expiryTime := (reportTime + 1).Add(maxReadingAge)
+	if dataPlane.selectAttachment(expiryTime) == nil || dataPlane.selectAttachment(expiryTime+1) != nil {
 		t.Errorf("expected the reading to be fresh for exactly %v", maxReadingAge)
 	}
 }
