@@ -133,3 +133,24 @@ So no constant was deleted. The named constants of `internal/routing`, without e
 The baselines stay in the gateway, because `strategy` is a released setting and the lab's real processes need it. `935af76` puts their selection rules in one file.
 
 `equal-paths` has 0.50 and 0.15 moves per flow-hour on seeds 1 and 3. In `carrier-outage` at `--scale 0.02`, 2 of 365 flows are on cellular 60 s after the repair.
+
+## A third attempt
+
+Shares of the avoidable time after the move to path groups and before standbys (`fa605a05`): simulated, 23 families of equal weight, 40 gateways, six tuning seeds.
+
+| The flow was | Critical | All |
+|---|--:|--:|
+| In the first 1.5 s of loss; of a dead path; of latency | 19%; 13%; 12% | 15%; 16%; 7% |
+| Free to move after that, with loss; with latency | 7%; 6% | 9%; 7% |
+| Within a dwell time | 17% | 16% |
+| Placed or moved onto a bad path | 17% | 15% |
+| Under a rate limit | 0 | 9%, from 13% before [fewer classes yielded](sparing-small-classes.md) |
+| Waiting to open | 10% | 5% |
+
+| Change, on six seeds of the families that it concerns | Result | Kept |
+|---|---|---|
+| The queue that a path's other classes wait in counts for that path, not only in the median of its uplink | `starved-class` 1.98% to 1.40% | Yes |
+| A relayed path counts as marginal within 5 ms and 5% of the latency limit. The lasting breaches by latency are flows whose only good path is a relayed one, just within the limit | With the next: `dark-datacenter` 0.43% to 0.40% | No |
+| After loss in both directions, the packets of both clear an alternative | With the previous: `heavy-line-loss` 0.41% to 0.54%, and the same critical time | No |
+
+Loss is the largest share that is left. Its first second and its dwell times need repair in place, which no choice of path replaces.

@@ -108,3 +108,20 @@ One defect did add load there: critical flows raised the small trunk's latency, 
 | No uplink left to critical flows at all | 1,241, 1,096, 1,034, 1,336, 1,008, 1,044, 1,227 |
 
 The differences may be chance, and the tail is not fixed. The last row suggests that leaving an uplink to critical flows no longer gains anything, and could be deleted.
+
+With path groups it does gain: deleting it raised the avoidable time of all flows in that test from 1,006 to 1,144 flow-seconds, and the mean critical p99 from 1,090 to 1,173 ms (seeds 1 to 6). It stays.
+The tail was [a trunk's loss blamed on an uplink](loss-pooling.md#a-trunks-loss-was-blamed-on-the-hubs-uplink).
+
+## The swing of `herd`
+
+With path groups the swing grew to about 30%. It came long after the fault: the large trunk overflowed by a few percent, over a hundred groups yielded within a second, and the small trunk could not take them.
+The rate of yielding now falls with a queue below 100 ms, to 0.3 of its value. Simulated, scale 0.03, `--hub-load 3000`, the first 90 s, seeds 2 and 6:
+
+| | Swing in % | Avoidable % of critical time | Of all |
+|---|--:|--:|--:|
+| Before | 27.6, 31.2 | 0.0037, 0.079 | 1.61, 1.96 |
+| Slower yielding, and the filter of delay spikes | 14.4, 9.0 | 0.0025, 0.006 | 0.80, 1.23 |
+
+Yielding at 0.3 of the rate for any queue, alone, took seed 2 from 30.7% to 13.6% and from 1.33% to 0.85%, and changed nothing in seed 4. The overload lasts as long or longer (22 s for 14 s in seed 6), because rate control then holds the large trunk at its capacity.
+
+New flows still follow the hub's queue reports and no grant. In these runs the overflow came from moves, so a request for each placement was not built.
