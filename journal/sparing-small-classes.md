@@ -65,7 +65,7 @@ These failed the tests of real congestion, and were dropped:
 ## Spikes
 
 In `late-hosts` a hub's delay rises by 200 ms for 0.4 s, every 1.7 s. Each spike ended just after the cuts for it, so each experiment succeeded, and the cuts added up. Hiding a jump for 0.5 s took the avoidable time
-from 9.7% to 4.8% (simulated, scale 0.03, `--hub-load 3000`, seed 2; release 0.3 has 10.1%). That run hid jumps from 50 ms, which left a half-foreign link congested for 27 of 60 s in a unit test, so the bound is 80 ms.
+from 9.7% to 4.8% (simulated, scale 0.03, `--hub-load 3000`, seed 2). That run hid jumps from 50 ms, which left a half-foreign link congested for 27 of 60 s in a unit test, so the bound is 80 ms.
 Rate limits remain most of what is left.
 
 ## What stands in the way

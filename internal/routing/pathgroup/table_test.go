@@ -196,7 +196,8 @@ func TestSplitFlowKeepsTheHoldOfItsGroup(t *testing.T) {
 	f := newFixture(t)
 	parent := f.openFlow()
 	member := f.addMember(parent, 2)
-	optional := pathgroup.Decision{Decision: mesh.Decision{Path: paths[1], Reason: mesh.ReasonLowerCost}, Version: parent.Version, Time: f.Now, IsOptional: true}
+	optional := pathgroup.Decision{Version: parent.Version, Time: f.Now, IsOptional: true}
+	optional.Path, optional.Reason = paths[1], mesh.ReasonLowerCost
 	if err := f.proposeMove(parent, optional); err != nil {
 		t.Fatal(err)
 	}

@@ -24,7 +24,7 @@ const (
 	saturationTimeout = 7 * time.Second
 	// Its rate is its capacity once the signs span minSaturationDuration. One burst, such as a slow start, spans less.
 	minSaturationDuration = 500 * time.Millisecond
-	// Flows may be transfers if they have MinTransferRate, and one in maxTransferCount of their path's rate.
+	// MinTransferRate, and one in maxTransferCount of their path's rate, is the least that transfers have.
 	MinTransferRate  = 64 * units.Kbit
 	maxTransferCount = 32
 	// spreadInterval separates the moves of transfers off one path, so that each sees the rate that the previous one has reached.

@@ -61,7 +61,8 @@ func TestTransferIsJudgedByTheRateThatItsPathDelivers(t *testing.T) {
 
 func TestTransfersLeaveAFullPathOneAtATime(t *testing.T) {
 	planner := newPlanner()
-	group := newTransfer(bulk, newPath(mpls, 20, withCapacity(10*units.Mbit, 9*units.Mbit), withSaturation), newPath(isp, 30, withCapacity(10*units.Mbit, 0)))
+	full := newPath(mpls, 20, withCapacity(10*units.Mbit, 9*units.Mbit), withSaturation)
+	group := newTransfer(bulk, full, newPath(isp, 30, withCapacity(10*units.Mbit, 0)))
 	group.Rate, group.FastestRate = units.Mbit, units.Mbit
 	moveCount := 0
 	for range 8 {
