@@ -1,4 +1,4 @@
-# Bug 523: after a lost disk and a denial, a connection stalls until its client sends (given up)
+# Bug 523: after a lost disk and a denial, a connection stalls until its client sends
 
 **Found by** a tester of the fixes of host routing (a model).
 
@@ -18,4 +18,5 @@ a denied site could pass any TCP segment without a SYN to any host.
 
 A time limit after the start does not separate them, and a connection can be idle for longer than any limit. Nor does a forged keepalive to the local host, which answers it whoever opened the connection.
 
-**Test.** `TestGatewayThatLostItsRecordDeliversToAHostThatOnlyListens` is the expected failure.
+**Fix.** The proof assumed that the gateway's inputs are those. With [path groups](path-groups.md) the remote site returns a cookie that only this gateway's key could have made, which separates the two executions.
+`TestAllowedConnectionSurvivesAnOutageUnderAOneWayDenial` has the case, and `TestSiteCannotPassADeniedFlowByCallingItAReply` the false answer.

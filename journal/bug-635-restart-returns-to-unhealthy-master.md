@@ -13,3 +13,7 @@ Its first segment must go to the other site in the first case, and would reset t
 The stall ends with the data center host's next packet.
 
 **Test.** `TestIdleConnectionLeavesTheUnhealthyMasterOfAPair` failed without the fix, and has the expected failure. It loses the entry by silence instead of a restart. The script passes. No tester has seen the fix.
+
+**With path groups.** A connection now remembers whether its site has carried it since that site was last seen healthy, and a restart keeps that. An unhealthy site with hosts of its own has 1.5 s to show it.
+That ends the cases of a restart and of silence. One is left: the core learns a site's health only once a connection has a packet in its mirror, so the first such connection counts as carried until its next packet.
+If that comes only after the failure, it stays. `TestConnectionThatWasIdleFromItsStartLeavesTheUnhealthyMasterOfAPair` has the expected failure. Reviewing every site that owns a mirror would end it, and was not tried.
