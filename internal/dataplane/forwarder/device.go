@@ -32,6 +32,8 @@ type Device interface {
 	Queues() []DeviceQueue
 	// Write is safe for concurrent use.
 	Write(buffers [][]byte, offset int) (int, error)
+	// WriteFrame writes one packet with its offload header. It is safe for concurrent use.
+	WriteFrame(frame []byte) error
 	Close() error
 }
 
@@ -93,6 +95,13 @@ func (i *tunInterface) Write(buffers [][]byte, offset int) (int, error) {
 		return 0, err
 	}
 	return output.device.Write(buffers, offset)
+}
+
+func (i *tunInterface) WriteFrame(frame []byte) error {
+	output := i.lockOutput()
+	defer output.mutex.Unlock()
+	_, err := output.device.File().Write(frame)
+	return err
 }
 
 // lockOutput waits only if all outputs are in use.

@@ -41,7 +41,8 @@ type egress struct {
 
 func (f *Forwarder) newEgress(input *lan) *egress {
 	return &egress{
-		Forwarder: f, lan: input, critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.counters.sent)},
+		Forwarder: f, lan: input, segmenter: ippacket.Segmenter{Headroom: segmentHeadroom},
+		critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.counters.sent)},
 	}
 }
 
@@ -135,6 +136,9 @@ func (w *egress) acceptPacket(read *frame, header *ippacket.Header) {
 		header.ClampMSS(w.segmenter.CompletePacket(read.packet, read.offload)[0], w.getMTU())
 		read.offload = ippacket.Offload{}
 	}
+	if read.offload == (ippacket.Offload{}) {
+		header.ReplaceZeroChecksum(read.packet)
+	}
 	if w.held.appendBehind(w.Forwarder, w.lan.segment, header, read) {
 		return
 	}
@@ -204,9 +208,15 @@ func (w *egress) forwardFrames(frames []frame) {
 	}
 	for index := range w.order.takeIndexes {
 		next := &frames[index]
-		for _, packet := range w.segmenter.CompletePacket(next.packet, next.offload) {
-			w.run.sendFlowPacket(&next.state, packet)
+		packets := w.segmenter.CompletePacket(next.packet, next.offload)
+		if !next.offload.IsSegmented() {
+			w.run.sendFlowPacket(&next.state, packets[0], 0)
+			continue
 		}
+		for index := range packets {
+			w.run.sendFlowPacket(&next.state, w.segmenter.GetSegmentBuffer(index), segmentHeadroom)
+		}
+		w.run.schedulePayloads() // before the segmenter's memory is used again
 	}
 	w.run.flush()
 }

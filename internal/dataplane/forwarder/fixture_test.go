@@ -3,6 +3,7 @@ package forwarder
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -12,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
@@ -30,8 +33,10 @@ import (
 )
 
 const (
-	paymentPort  = 8583
-	queryTimeout = 3 * time.Second
+	// testSegmentSize is that of a packet above the MTU, which a memoryDevice passes as offloaded TCP.
+	testSegmentSize = 1000
+	paymentPort     = 8583
+	queryTimeout    = 3 * time.Second
 	// idleTimeout is that of conntrack, for most flows.
 	idleTimeout = time.Minute
 	// testCapacity is small, so that a test can fill the connection table.
@@ -40,10 +45,11 @@ const (
 
 // memoryDevice is a Device whose packets pass through channels.
 type memoryDevice struct {
-	batches chan [][]byte
-	unread  [][]byte
-	written chan []byte
-	isDown  atomic.Bool
+	batches    chan [][]byte
+	unread     [][]byte
+	written    chan []byte
+	isDown     atomic.Bool
+	frameCount atomic.Int32 // of WriteFrame
 }
 
 func (d *memoryDevice) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
@@ -57,6 +63,10 @@ func (d *memoryDevice) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 		}
 	}
 	frame := append(make([]byte, ippacket.OffloadHeaderSize), d.unread[0]...)
+	if len(d.unread[0]) > DefaultMTU {
+		frame[1] = unix.VIRTIO_NET_HDR_GSO_TCPV4
+		binary.NativeEndian.PutUint16(frame[4:], testSegmentSize)
+	}
 	d.unread = d.unread[1:]
 	return copy(buffer, frame), nil
 }
@@ -69,6 +79,21 @@ func (d *memoryDevice) Write(buffers [][]byte, offset int) (int, error) {
 		d.written <- bytes.Clone(buffer[offset:])
 	}
 	return len(buffers), nil
+}
+
+// WriteFrame splits frame as the kernel would.
+func (d *memoryDevice) WriteFrame(frame []byte) error {
+	offload, ok := new(ippacket.Header).ParseFrame(frame)
+	if !ok {
+		return syscall.EINVAL
+	}
+	d.frameCount.Add(1)
+	packets := new(ippacket.Segmenter).CompletePacket(frame[ippacket.OffloadHeaderSize:], offload)
+	for _, packet := range packets {
+		ippacket.CompleteOmittedChecksum(packet)
+	}
+	_, err := d.Write(packets, 0)
+	return err
 }
 
 func (d *memoryDevice) Queues() []DeviceQueue { return []DeviceQueue{d} }

@@ -24,8 +24,12 @@ var (
 	relayedPath  = mesh.Path{Site: 4, Relay: 1, RelayOut: 1, Remote: 1}
 )
 
+// newPacket has a wrong checksum, which no gateway may change.
 func newPacket(tuple policy.FiveTuple, flags ippacket.TCPFlags, data ...byte) []byte {
-	return ippackettest.NewPacket(tuple, 0, append(ippackettest.NewSegment(tuple, byte(flags)), data...))
+	const checksumOffset = 16
+	segment := ippackettest.NewSegment(tuple, byte(flags))
+	segment[checksumOffset] = 1
+	return ippackettest.NewPacket(tuple, 0, append(segment, data...))
 }
 
 // newPackets returns distinct packets whose sizes both repeat and vary.

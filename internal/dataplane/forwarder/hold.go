@@ -208,12 +208,13 @@ func (w *releaser) releasePacket(held *heldFlow, packet *heldPacket) (next reque
 	case packet.arrival != nil:
 		if result = w.trackInbound(&tracked, packet.arrival.path, &packet.arrival.header, w.answers); result.Verdict == conntrack.VerdictForward {
 			w.counters.received.addPacket(len(packet.data))
+			ippacket.CompleteOmittedChecksum(packet.data)
 			w.writeDevice(output, [][]byte{append(make([]byte, deviceOffset), packet.data...)})
 		}
 	default:
 		if result = w.trackOutbound(&tracked, &w.state); result.Verdict == conntrack.VerdictForward {
 			for _, complete := range w.segmenter.CompletePacket(packet.data, packet.offload) {
-				w.run.sendFlowPacket(&w.state, complete)
+				w.run.sendFlowPacket(&w.state, complete, 0)
 			}
 		}
 	}

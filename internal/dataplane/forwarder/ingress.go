@@ -36,9 +36,7 @@ type ingress struct {
 	coreTime    mesh.Time             // the same by Forwarder.readTime
 	outerClass  ippacket.TrafficClass // of the current message
 	headersSize int                   // of each of its datagrams
-	buffers     [][]byte
-	packets     [][]byte // the filled prefixes of buffers, for the next write to the device
-	output      *lan     // of packets
+	batch       deviceBatch           // for the next write to the device
 	received    Traffic
 	// receipts are those of the datagrams since that write. A datagram that is discarded for what it holds, such as
 	// a duplicate or a denied packet, counts too, because no other path would deliver it either.
@@ -68,7 +66,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 	worker := &ingress{
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
 		transit: packetRun{output: f.newTransmitter(&f.counters.relayed)}, answers: f.newTransmitter(nil),
-		buffers: buffers,
+		batch: deviceBatch{buffers: buffers},
 	}
 	arrivals, err := newArrivalClock()
 	if err != nil {
@@ -92,7 +90,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 				worker.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
 			}
 			// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
-			if len(worker.packets) >= len(worker.buffers)/2 {
+			if worker.received.Packets >= udp.MaxSegmentCount/2 {
 				worker.flushPackets()
 			}
 		}
@@ -111,10 +109,10 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 }
 
 func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
-	if len(w.packets) == len(w.buffers) {
+	if w.batch.usedCount == len(w.batch.buffers) {
 		w.flushPackets()
 	}
-	payload, route, ok := w.opener.Open(w.buffers[len(w.packets)][:deviceOffset], w.uplink, arrivalTime, datagram)
+	payload, route, ok := w.opener.Open(w.batch.buffers[w.batch.usedCount][:deviceOffset], w.uplink, arrivalTime, datagram)
 	switch {
 	case !ok:
 		w.countDrop(DropUnauthenticated)
@@ -178,20 +176,10 @@ func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
 		w.countDrop(DropNoRoute)
 		return
 	}
-	if !w.acceptPacket(path, packet) {
-		return
+	if w.acceptPacket(path, packet) {
+		w.addPacket(output, buffer[len(buffer)-deviceOffset-len(packet):])
+		w.mayCoalesce = mayCoalesce(w.header.Tuple)
 	}
-	if output != w.output {
-		w.switchOutput(output)
-	}
-	w.packets, w.mayCoalesce = append(w.packets, buffer[len(buffer)-deviceOffset-len(packet):]), mayCoalesce(w.header.Tuple)
-}
-
-// switchOutput writes the packets of the previous LAN. The current datagram's buffer becomes the first, so that no later one overwrites it.
-func (w *ingress) switchOutput(output *lan) {
-	index := len(w.packets)
-	w.flushPackets()
-	w.output, w.buffers[0], w.buffers[index] = output, w.buffers[index], w.buffers[0]
 }
 
 func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
@@ -202,7 +190,7 @@ func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 	}
 }
 
-// acceptPacket reports whether packet, which has w.header and w.flowHeader, must be delivered, and accounts for it.
+// acceptPacket reports whether packet, which has w.header and w.flowHeader, must be delivered.
 func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 	header, flowHeader := &w.header, &w.flowHeader
 	if !w.isFragment {
@@ -223,12 +211,12 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 	}
 	if w.stream.addSegment(path, routes, header, flowHeader, len(packet)) {
 		w.isCritical = w.stream.isCritical
-		w.received.addPacket(packet)
 		return true
 	}
 	w.endStream()
 	// The remote host's MSS limits what the local host sends, which is the direction whose MTU this site knows.
 	if header.TCPFlags&ippacket.FlagSYN != 0 {
+		ippacket.CompleteOmittedChecksum(packet)
 		header.ClampMSS(packet, w.selectConnectionMTU(path))
 	}
 	tracked := conntrack.Packet{Time: w.coreTime, Segment: flowHeader.Segment, Routes: routes, Header: header, Data: packet, Size: len(packet)}
@@ -238,7 +226,6 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 	case conntrack.VerdictHold:
 		w.holdPacket(&tracked, &result, heldPacket{data: packet, header: *header, arrival: &arrival{path, *flowHeader}})
 	case conntrack.VerdictForward:
-		w.received.addPacket(packet)
 		w.stream.start(path, routes, header, flowHeader, w.isCritical)
 	}
 	return result.Verdict == conntrack.VerdictForward
@@ -283,13 +270,9 @@ func (f *Forwarder) trackInbound(packet *conntrack.Packet, path mesh.Path, heade
 
 // flushPackets writes the accepted packets to the device. If that refuses them, their paths count them as lost.
 func (w *ingress) flushPackets() {
-	isDelivered := true
-	if len(w.packets) > 0 {
-		w.received.flushTo(&w.counters.received)
-		isDelivered = w.writeDevice(w.output, w.packets)
-	}
-	if isDelivered {
+	w.received.flushTo(&w.counters.received)
+	if w.writeBatch(&w.batch) {
 		datapath.CountDeliveries(w.now, w.receipts)
 	}
-	w.packets, w.receipts = w.packets[:0], w.receipts[:0]
+	w.receipts = w.receipts[:0]
 }

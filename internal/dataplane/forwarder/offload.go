@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 )
 
 const (
@@ -65,12 +66,30 @@ func (f *Forwarder) writeDevice(output *lan, buffers [][]byte) (isDelivered bool
 	} else {
 		f.countDrop(DropOutputError)
 	}
+	f.reportDeviceError(err, len(buffers))
+	return writtenSize > 0
+}
+
+// writeFrames is writeDevice for the frames of coalescer.
+func (f *Forwarder) writeFrames(output *lan, coalescer *ippacket.Coalescer) (isDelivered bool) {
+	for frame, segmentCount := range coalescer.TakeFrames() {
+		if err := output.device.WriteFrame(frame); err == nil {
+			isDelivered = true
+		} else {
+			f.countDrops(DropOutputError, uint64(segmentCount))
+			f.reportDeviceError(err, segmentCount)
+		}
+	}
+	return isDelivered
+}
+
+// reportDeviceError takes the error of a write of packetCount packets.
+func (f *Forwarder) reportDeviceError(err error, packetCount int) {
 	// Some stable kernels of August 2024 reject every coalesced write.
-	if len(buffers) > 1 && errors.Is(err, unix.EINVAL) && !f.deviceOutput.isCoalescingRefused.Swap(true) {
+	if packetCount > 1 && errors.Is(err, unix.EINVAL) && !f.deviceOutput.isCoalescingRefused.Swap(true) {
 		f.options.Logger.Warn("the kernel refuses coalesced packets, so the forwarder writes them singly, which is slower", "error", err)
 	}
 	f.deviceOutput.errorLog.Do(func() { f.options.Logger.Warn("writing to the TUN device failed", "error", err) })
-	return writtenSize > 0
 }
 
 // mayCoalesce is false for VXLAN and Geneve, which kernels up to 6.8.4 drop when they are coalesced.
@@ -78,4 +97,50 @@ func mayCoalesce(tuple policy.FiveTuple) bool {
 	const vxlanPort, linuxVXLANPort, genevePort = 4789, 8472, 6081
 	port := tuple.Destination.Port()
 	return tuple.Protocol != policy.ProtocolUDP || (port != vxlanPort && port != linuxVXLANPort && port != genevePort)
+}
+
+// deviceBatch collects the packets for one LAN. It is not safe for concurrent use.
+type deviceBatch struct {
+	output    *lan
+	buffers   [][]byte
+	usedCount int // of buffers
+	// segments holds the TCP segments without checksums. They are written before packets, which the device itself coalesces.
+	segments ippacket.Coalescer
+	packets  [][]byte
+	// tcpPortMask has a bit for the ports of each TCP packet in packets, which a later segment of its flow must not overtake.
+	tcpPortMask uint64
+}
+
+func getPortBit(tuple *policy.FiveTuple) uint64 {
+	return 1 << ((tuple.Source.Port() + tuple.Destination.Port()) % 64)
+}
+
+// addPacket takes the packet at the end of buffer, which is the first unused one and has deviceOffset bytes before it.
+func (w *ingress) addPacket(output *lan, buffer []byte) {
+	b, portBit := &w.batch, getPortBit(&w.header.Tuple)
+	isSegment := w.header.HasOmittedChecksum(buffer[deviceOffset:])
+	if output != b.output || isSegment && b.tcpPortMask&portBit != 0 {
+		index := b.usedCount
+		w.flushPackets()
+		b.output, b.buffers[0], b.buffers[index] = output, b.buffers[index], b.buffers[0] // so that no later datagram overwrites it
+	}
+	w.received.addPacket(buffer[deviceOffset:])
+	if !isSegment {
+		if b.packets = append(b.packets, buffer); w.header.Tuple.Protocol == policy.ProtocolTCP {
+			b.tcpPortMask |= portBit
+		}
+	} else if !b.segments.AddSegment(buffer[deviceOffset-ippacket.OffloadHeaderSize:], &w.header, !w.deviceOutput.isCoalescingRefused.Load()) {
+		return
+	}
+	b.usedCount++
+}
+
+// writeBatch returns false if the device has refused all packets of a batch that had any.
+func (f *Forwarder) writeBatch(b *deviceBatch) (isDelivered bool) {
+	isDelivered = b.usedCount == 0 || f.writeFrames(b.output, &b.segments)
+	if len(b.packets) > 0 {
+		isDelivered = f.writeDevice(b.output, b.packets) || isDelivered
+	}
+	b.packets, b.usedCount, b.tcpPortMask = b.packets[:0], 0, 0
+	return isDelivered
 }

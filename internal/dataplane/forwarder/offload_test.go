@@ -1,7 +1,9 @@
 package forwarder
 
 import (
+	"bytes"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -50,7 +52,7 @@ func TestTunnelPacketsAreNotCoalesced(t *testing.T) {
 		f.connections.Store(m.server.Connections())
 		f.isLANOpen.Store(true)
 		worker := &ingress{Forwarder: f, coreTime: m.Now, opener: m.server.options.Codec.NewOpener()}
-		worker.buffers = [][]byte{make([]byte, DefaultMTU), make([]byte, DefaultMTU)}
+		worker.batch.buffers = [][]byte{make([]byte, DefaultMTU), make([]byte, DefaultMTU)}
 		tuple := ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:1000", destination)
 		for range 2 {
 			worker.receiveDatagram(0, sealer.Seal(nil, encodePayload(newPacket(tuple, 0))))
@@ -70,4 +72,32 @@ func TestPacketThatTheDeviceRefusesCountsAsLost(t *testing.T) {
 	m.server.device.isDown.Store(false)
 	m.client.transferPackets(m.server, packet)
 	m.server.expectCounters(directPath.Reverse(3), mesh.DataCounters{Received: 1, Expected: 2})
+}
+
+func TestOffloadedSegmentsArriveOnceAndInOrder(t *testing.T) {
+	const segmentCount, headersSize = 20, 40
+	data := make([]byte, segmentCount*testSegmentSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	small, large := newPacket(serverTuple, ippacket.FlagACK), newPacket(serverTuple, ippacket.FlagACK, data...)
+	for name, uplinks := range map[string]struct{ second, failed mesh.Path }{"originals": {}, "copies": {secondPath, directPath}} {
+		m := newTestMesh(t)
+		m.client.decision.Second.Path = uplinks.second
+		m.client.openConnection(m.server, serverTuple)
+		if uplinks.failed.Site != 0 {
+			m.client.SetUplinkSockets(uplinks.failed.Local, nil)
+		}
+		m.client.injectPackets(small, large, small)
+		m.server.expectPackets(small)
+		m.waitUntil("all segments", func() bool { return len(m.server.device.written) > segmentCount })
+		var joined []byte
+		for range segmentCount {
+			joined = append(joined, (<-m.server.device.written)[headersSize:]...)
+		}
+		if m.server.expectPackets(small); !bytes.Equal(joined, data) {
+			t.Errorf("%s: the segments hold other data than was sent", name)
+		}
+		if count := m.server.device.frameCount.Load(); uplinks.failed.Site == 0 && count >= segmentCount {
+			t.Errorf("%s: %d frames, expected joined segments", name, count)
+		}
+	}
 }

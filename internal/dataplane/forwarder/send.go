@@ -7,7 +7,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
-	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -17,6 +16,8 @@ import (
 const (
 	// numberedHeaderSize is that of a wire.FlowHeader with a sequence number. Only the first packets of a flow or an epoch have a longer one.
 	numberedHeaderSize = wire.FlowHeaderSize + 5
+	// segmentHeadroom has room for such a header, so that the segments of a transfer need not be copied behind theirs.
+	segmentHeadroom = 16
 	// maxRunSize is the size of the payloads from which a packetRun schedules them, so that they stay in the processor's cache.
 	maxRunSize = 64 << 10
 )
@@ -66,9 +67,10 @@ func (f *Forwarder) trackOutbound(packet *conntrack.Packet, state *flowState) co
 }
 
 // sendFlowPacket schedules a complete IP packet on the primary path of its group, and a copy on the second if its rate allows one,
-// or on a standby. It does not retain packet.
-func (r *packetRun) sendFlowPacket(state *flowState, packet []byte) {
-	f, paths := r.output.forwarder, &state.route.Paths
+// or on a standby.
+// The packet follows headroom bytes in buffer. If there are any, it may retain buffer until the next schedulePayloads.
+func (r *packetRun) sendFlowPacket(state *flowState, buffer []byte, headroom int) {
+	f, paths, packet := r.output.forwarder, &state.route.Paths, buffer[headroom:]
 	route := datapath.Route{Path: paths.Primary, Priority: state.priority}
 	state.header.HasSequence, state.header.Role = false, wire.RoleOriginal
 	hasCopy := paths.Second.IsActive() && f.reserveCopy(f.readTime(), state, len(packet))
@@ -79,26 +81,36 @@ func (r *packetRun) sendFlowPacket(state *flowState, packet []byte) {
 	} else if !paths.Second.IsActive() && f.standbys.isEnabled.Load() {
 		route.PeerBootNonce = r.protectPacket(state, packet)
 	}
-	r.addPacket(route, state, packet)
+	r.addPacket(route, state, buffer, headroom)
 	if hasCopy {
 		route.Path, route.IsCopy, route.Priority = paths.Second.Path, true, max(route.Priority, datapath.CriticalCopyPriority)
 		state.header.Role = wire.RoleSecondCopy
-		r.addPacket(route, state, packet)
+		r.addPacket(route, state, packet, 0)
 	}
 }
 
-// addPacket adds a copy of packet behind state.header, whose role and sequence number must be set.
-func (r *packetRun) addPacket(route datapath.Route, state *flowState, packet []byte) {
+// addPacket adds the packet that follows headroom bytes in buffer behind state.header, whose role and sequence number must be set.
+// It copies the packet unless the header fits there.
+func (r *packetRun) addPacket(route datapath.Route, state *flowState, buffer []byte, headroom int) {
 	if r.selectRoute(&route); len(r.buffer) >= maxRunSize {
 		r.schedulePayloads()
 	}
-	start := len(r.buffer)
+	start, packet := len(r.buffer), buffer[headroom:]
 	state.route.FillHeader(&state.header)
 	r.buffer = r.output.forwarder.appendHeader(r.buffer, route.Path.Site, &state.key, state.route, &state.header)
-	label := scheduler.Label{
-		Route: route, HostID: state.hostID, FlowID: state.flowID,
-		TrafficClass: ippacket.ReadTrafficClass(packet), HeaderSize: uint8(len(r.buffer) - start),
+	header := r.buffer[start:]
+	r.packets = append(r.packets, labeledPayload{})
+	added := &r.packets[len(r.packets)-1]
+	added.label.Route, added.label.HostID, added.label.FlowID = route, state.hostID, state.flowID
+	added.label.TrafficClass, added.label.HeaderSize = ippacket.ReadTrafficClass(packet), uint8(len(header))
+	isAdapted := !wire.HasFlowHeader(header)
+	if len(header) <= headroom && !isAdapted {
+		added.payload = buffer[headroom-len(header):]
+		copy(added.payload, header)
+		return
 	}
 	r.buffer = append(r.buffer, packet...)
-	r.packets = append(r.packets, labeledPayload{label, r.buffer[start:]})
+	if added.payload = r.buffer[start:]; isAdapted { // Such a site knows no omitted checksum.
+		ippacket.CompleteOmittedChecksum(added.payload[len(header):])
+	}
 }

@@ -98,7 +98,7 @@ func (r *packetRun) addStandbyCopy(tunnel mesh.Path, role wire.PacketRole, sent 
 	r.output.forwarder.counters.copies.sent.addPacket(len(packet))
 	r.addPacket(datapath.Route{
 		Path: tunnel, Priority: max(sent.priority, datapath.CriticalCopyPriority), IsCopy: true, PeerBootNonce: sent.peerBootNonce,
-	}, &sent.flowState, packet)
+	}, &sent.flowState, packet, 0)
 }
 
 // resend is a retained packet that a standby must carry.

@@ -59,9 +59,11 @@ func (t *Traffic) addPacket(packet []byte) {
 
 // flushTo adds t to total and resets t. Counting per batch keeps atomic operations off the per-packet path.
 func (t *Traffic) flushTo(total *trafficCounter) {
-	total.packets.Add(t.Packets)
-	total.bytes.Add(t.Bytes)
-	*t = Traffic{}
+	if t.Packets > 0 {
+		total.packets.Add(t.Packets)
+		total.bytes.Add(t.Bytes)
+		*t = Traffic{}
+	}
 }
 
 type counters struct {

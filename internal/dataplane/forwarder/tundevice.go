@@ -103,6 +103,9 @@ func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
 	return d.current.Load().Write(buffers, offset)
 }
 
+// WriteFrame implements Device.
+func (d *TUNDevice) WriteFrame(frame []byte) error { return d.current.Load().WriteFrame(frame) }
+
 // Repair undoes another program's changes to the interface: its name, namespace, MTU and administrative state.
 func (d *TUNDevice) Repair() error {
 	d.mutex.Lock()

@@ -3,6 +3,7 @@ package ippacket
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -62,14 +63,24 @@ func (h *Header) parseSegmentation(packet []byte, segmentSize uint16) (offload O
 
 // Segmenter turns the packets of ParseFrame into complete ones. The zero value is ready.
 type Segmenter struct {
+	// Headroom is the number of bytes before each segment that the caller may use. See GetSegmentBuffer.
+	Headroom int
+
 	buffer  []byte
 	packets [][]byte
+	stride  int
+}
+
+// GetSegmentBuffer returns the segment with index of the last call of CompletePacket, with Headroom bytes before it.
+func (s *Segmenter) GetSegmentBuffer(index int) []byte {
+	return s.buffer[index*s.stride:][:s.Headroom+len(s.packets[index])]
 }
 
 // IsSegmented reports whether CompletePacket returns the Segmenter's memory.
 func (o Offload) IsSegmented() bool { return o.segmentSize != 0 }
 
-// CompletePacket returns packet with its checksum, or its segments. The list and the segments are valid until the next call.
+// CompletePacket returns packet with its checksum, or its segments, which omit theirs if they are TCP (coalesce.go).
+// The list and the segments are valid until the next call.
 func (s *Segmenter) CompletePacket(packet []byte, offload Offload) [][]byte {
 	s.buffer, s.packets = s.buffer[:0], s.packets[:0]
 	if !offload.IsSegmented() {
@@ -80,9 +91,11 @@ func (s *Segmenter) CompletePacket(packet []byte, offload Offload) [][]byte {
 		return s.packets
 	}
 	headers, data := packet[:offload.headerSize], packet[offload.headerSize:]
+	s.stride = s.Headroom + len(headers) + int(offload.segmentSize)
+	s.buffer = slices.Grow(s.buffer, (len(data)/int(offload.segmentSize)+1)*s.stride)
 	for len(data) > 0 {
-		start, size := len(s.buffer), min(len(data), int(offload.segmentSize))
-		s.buffer, data = append(append(s.buffer, headers...), data[:size]...), data[size:]
+		start, size := len(s.buffer)+s.Headroom, min(len(data), int(offload.segmentSize))
+		s.buffer, data = append(append(s.buffer[:start], headers...), data[:size]...), data[size:]
 		offload.adaptHeaders(s.buffer[start:], len(s.packets), len(data) == 0)
 		s.packets = append(s.packets, s.buffer[start:])
 	}
@@ -94,28 +107,40 @@ func (o Offload) completeChecksum(packet []byte) {
 	binary.BigEndian.PutUint16(packet[o.checksumIndex:], cmp.Or(^sumWords(0, packet[o.checksumStart:]), 0xffff))
 }
 
+// setPseudoHeaderSum prepares the checksum field of packet for completeChecksum, or for the kernel.
+func (o Offload) setPseudoHeaderSum(packet []byte) {
+	addresses := packet[12:ipv4.HeaderLen]
+	if packet[0]>>4 == ipv6.Version {
+		addresses = packet[8:ipv6.HeaderLen]
+	}
+	binary.BigEndian.PutUint16(packet[o.checksumIndex:], sumWords(uint16(len(packet))-o.checksumStart+uint16(o.protocol), addresses))
+}
+
+// adaptIPHeader states the present length of packet, and adds index to its IPv4 ID.
+func (o Offload) adaptIPHeader(packet []byte, index int) {
+	if packet[0]>>4 == ipv6.Version {
+		binary.BigEndian.PutUint16(packet[4:], uint16(len(packet)-ipv6.HeaderLen))
+		return
+	}
+	binary.BigEndian.PutUint16(packet[2:], uint16(len(packet)))
+	binary.BigEndian.PutUint16(packet[4:], binary.BigEndian.Uint16(packet[4:])+uint16(index))
+	binary.BigEndian.PutUint16(packet[ipv4ChecksumOffset:], 0)
+	binary.BigEndian.PutUint16(packet[ipv4ChecksumOffset:], ^sumWords(0, packet[:o.checksumStart]))
+}
+
 // adaptHeaders takes the segment with index, which has the headers of the whole packet.
 func (o Offload) adaptHeaders(segment []byte, index int, isLast bool) {
-	var addresses []byte
-	if segment[0]>>4 == ipv4.Version {
-		addresses = segment[12:ipv4.HeaderLen]
-		binary.BigEndian.PutUint16(segment[2:], uint16(len(segment)))
-		binary.BigEndian.PutUint16(segment[4:], binary.BigEndian.Uint16(segment[4:])+uint16(index))
-		binary.BigEndian.PutUint16(segment[ipv4ChecksumOffset:], 0)
-		binary.BigEndian.PutUint16(segment[ipv4ChecksumOffset:], ^sumWords(0, segment[:o.checksumStart]))
-	} else {
-		addresses = segment[8:ipv6.HeaderLen]
-		binary.BigEndian.PutUint16(segment[4:], uint16(len(segment)-ipv6.HeaderLen))
-	}
+	o.adaptIPHeader(segment, index)
 	upperLayer := segment[o.checksumStart:]
 	if o.protocol == policy.ProtocolUDP {
 		binary.BigEndian.PutUint16(upperLayer[4:], uint16(len(upperLayer)))
-	} else {
-		binary.BigEndian.PutUint32(upperLayer[4:], binary.BigEndian.Uint32(upperLayer[4:])+uint32(index)*uint32(o.segmentSize))
-		if !isLast {
-			upperLayer[13] &^= byte(FlagFIN | FlagPSH)
-		}
+		o.setPseudoHeaderSum(segment)
+		o.completeChecksum(segment)
+		return
 	}
-	binary.BigEndian.PutUint16(segment[o.checksumIndex:], sumWords(uint16(len(upperLayer))+uint16(o.protocol), addresses))
-	o.completeChecksum(segment)
+	binary.BigEndian.PutUint32(upperLayer[4:], binary.BigEndian.Uint32(upperLayer[4:])+uint32(index)*uint32(o.segmentSize))
+	binary.BigEndian.PutUint16(segment[o.checksumIndex:], 0)
+	if !isLast {
+		upperLayer[13] &^= byte(FlagFIN | FlagPSH)
+	}
 }

@@ -35,6 +35,7 @@ func checkPacket(t *testing.T, packet []byte) (upperLayer []byte) {
 	if !header.Parse(packet) || header.Tuple.Source.Addr().Is4() && sumWords(0, packet[:header.payloadOffset]) != 0xffff {
 		t.Fatalf("packet %x has an invalid IP header", packet)
 	}
+	CompleteOmittedChecksum(packet)
 	upperLayer = packet[header.payloadOffset:]
 	summed := slices.Concat(header.Tuple.Source.Addr().AsSlice(), header.Tuple.Destination.Addr().AsSlice(), upperLayer)
 	if sumWords(uint16(len(upperLayer))+uint16(header.Tuple.Protocol), summed) != 0xffff {
