@@ -51,11 +51,25 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		if err := sockets[0].AttachSelector(compileClassifier(queues, classify)); err != nil {
 			return nil, err
 		}
+		for _, socket := range sockets {
+			socket.discardQueuedDatagrams() // those that arrived before the selector may be of any class
+		}
 	}
 	if len(sockets) > 1 && options.Coalesce {
 		linkSockets(sockets, classify)
 	}
 	return sockets, nil
+}
+
+// discardQueuedDatagrams stops after maxDiscardCount datagrams, so that a flood cannot block it.
+func (s *Socket) discardQueuedDatagrams() {
+	const maxDiscardCount = 1024
+	_ = s.Control(func(descriptor int) (err error) { // ends with EAGAIN
+		for count := 0; count < maxDiscardCount && err == nil; count++ {
+			_, _, err = unix.Recvfrom(descriptor, nil, unix.MSG_DONTWAIT)
+		}
+		return err
+	})
 }
 
 // portSharing is how a socket shares its port through SO_REUSEPORT.

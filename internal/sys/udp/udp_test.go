@@ -70,6 +70,33 @@ func TestGroupDemultiplexesByFirstByte(t *testing.T) {
 	}
 }
 
+// ListenGroup calls classify after it has bound the sockets and before it attaches the selector.
+func TestGroupDiscardsDatagramsThatPrecedeItsSelector(t *testing.T) {
+	sender, probe := listenSocket(t, loopbackOptions), listenSocket(t, loopbackOptions)
+	options := Options{Address: probe.LocalAddr()}
+	_ = probe.Close()
+	classify := func(firstByte byte) int {
+		if firstByte < 2 {
+			sendMessages(t, sender, Message{Payload: []byte{firstByte, 0}, Remote: options.Address})
+		}
+		return int(firstByte & 1)
+	}
+	sockets, err := ListenGroup(options, []Queue{{Blocking: true}, {Blocking: true}}, classify)
+	if errors.Is(err, unix.EADDRINUSE) {
+		t.Skip("another process took the port")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	for index, socket := range sockets {
+		defer socket.Close()
+		expected := []byte{byte(index), 1}
+		sendMessages(t, sender, Message{Payload: expected, Remote: options.Address})
+		if message := receiveMessage(t, socket); !bytes.Equal(message.Payload, expected) {
+			t.Errorf("socket %d received %v, expected %v", index, message.Payload, expected)
+		}
+	}
+}
+
 func TestGroupRefusesPortOfAnotherGroup(t *testing.T) {
 	classify := func(firstByte byte) int { return int(firstByte >> 7) }
 	group := listenGroup(t, loopbackOptions, classify, Queue{}, Queue{})
