@@ -74,7 +74,8 @@ func (c *Coalescer) AddSegment(buffer []byte, header *Header, mayJoin bool) (isR
 			break
 		}
 	}
-	added := coalescedFrame{data: buffer, offload: newTCPOffload(header.payloadOffset), tuple: header.Tuple, nextSequence: header.TCPNextSequence, segmentCount: 1}
+	added := coalescedFrame{data: buffer, tuple: header.Tuple, nextSequence: header.TCPNextSequence, segmentCount: 1}
+	added.offload = newTCPOffload(header.payloadOffset)
 	added.offload.headerSize, added.offload.segmentSize = uint16(headerSize), uint16(len(packet)-headerSize)
 	hasPlainHeader := header.payloadOffset == ipv4.HeaderLen || header.payloadOffset == ipv6.HeaderLen && packet[0]>>4 == ipv6.Version
 	added.isClosed = !hasData || !hasPlainHeader || header.TCPFlags != FlagACK
