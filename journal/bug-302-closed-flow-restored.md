@@ -20,3 +20,5 @@ and the next process are in the same state in both, so one of the two is restore
 
 **Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the first fix, and `TestAnsweredCloseOutlastsARestart` without the second.
 `TestLostDiskDoesNotRestoreAFlowWhoseCloseWasLost` and `TestCloseOnAStalledDiskOutlastsAReboot` are the expected failures.
+
+**Ended with [path groups](path-groups.md).** A close frees its slot in runtime memory, and no flow returns after a reboot unless a client opens its tuple. `TestRestartKeepsExactlyTheOpenFlowsWhateverTheDiskAndTheRemoteSiteHave` and `TestFlowsDoNotReturnAfterARebootUnlessAClientOpensThem` cover both.

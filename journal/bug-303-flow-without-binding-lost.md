@@ -36,3 +36,5 @@ Two more require an open without any wait, one opens a tuple at both ends at onc
 
 **Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` was an expected failure before the first fix, and `TestEveryPlacedFlowOutlastsARestart` fails without the second.
 `TestFlowWhoseBindingWasLostOutlastsALostDisk` and `TestFlowPlacedOnAStalledDiskOutlastsAReboot` are the expected failures.
+
+**Ended with [path groups](path-groups.md).** A flow outlasts a crash without its remote site or a disk. The contract no longer keeps IDs across a reboot.

@@ -19,3 +19,6 @@ Only a flow to the service's address then follows. The replicas' history has the
 
 **Test.** `TestFlowFollowsItsServiceOnceThatIsCreatedAgain` and `TestFlowLeavesItsSiteOnceItsServiceIsCreatedAtAnother` fail without the first fix.
 `TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost` fails without the second, tests the address, and has the expected failure.
+
+**With [path groups](path-groups.md),** the group stores the alias, so no list of names is needed. It stays open for a flow without a tuple, and for the forwarder's, if the owner loses its disk and never applies a version with the old service.
+`TestFlowFollowsAServiceThatWasCreatedAgainWhileItsDiskWasLost` has the expected failure.

@@ -17,3 +17,5 @@ That is an argument of cost for a large mesh, and no proof.
 and its site's cellular uplink carried 612 instead of 426. A search that starts at the first missing probe would cost more still, and was not tried.
 
 **Test.** `TestFlowWhoseLinkFailedDuringARestartReturnsOnCellular` fails without the fix. `TestFlowWhoseLinkFailedWithItsOwnersDiskReturnsOnCellular` requires the return, and expects its lateness.
+
+**Ended with [path groups](path-groups.md).** The reopened tuple searches for its site like any new flow. `TestFlowWhoseLinkFailedDuringARestartReturnsOnCellular` now asserts 3 s after a reboot too.

@@ -17,3 +17,5 @@ That passed the expected failure, whose reboot follows the close by 20 s. The fl
 so the site would need every close of every owner on its own disk. A flag in each update that says "my log has failed", which the site returns, would need less memory. It changes the protocol, ends with the site's restart too, and was not tried.
 
 **Test.** `TestObsoleteLogRestoresNoFlow` fails without the fix, and has the expected failure.
+
+**Ended with [path groups](path-groups.md),** which deleted the log.

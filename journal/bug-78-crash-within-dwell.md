@@ -39,3 +39,6 @@ The second release presumed the move, which was bug 68. `TestLostDiskDoesNotUndo
 
 `TestRestartKeepsUDPTupleAtItsSilentSite` and `TestSummaryFollowsTheOpenTuples` fail without the fix.
 `TestRestartWaitsForTheSiteOfTheNewestTuple` was an expected failure before the third. `TestLostDiskKeepsUDPTupleAtItsSilentSite` is the expected failure.
+
+**With [path groups](path-groups.md),** the summary is gone, and every tuple waits for a silent site in the 35 s after a reboot. The wait counts from that site's last answer, less 200 ms, which keeps `availability` for the default `failover_delay`.
+A move that a reboot undoes is now within the contract. What stays open is a longer `failover_delay` with a former site that still holds the flow: `TestRebootKeepsATupleAtASiteThatIsSilentForLessThanALongFailoverDelay`.

@@ -17,3 +17,5 @@ to capture another's traffic, and the owner's state is equal in both executions.
 
 **Test.** `TestRestoredFlowWithAnotherDestinationShowsItsTuple`, `TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart`, `TestOverridingFlowReplacesTheOneThatItsPacketsOpened` and `TestFullTableIsRestoredWhole`
 fail without the fix. `TestRestoredTupleCapturesNoFlowToItsAddressOwner` tries five invalid proofs. Both scripts pass.
+
+**Ended with [path groups](path-groups.md).** No site returns a tuple any more. The client names it, and only the sites of its destination are asked.

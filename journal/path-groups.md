@@ -1,7 +1,6 @@
 # Path groups and the connection table
 
-**State.** `routing/pathgroup`, `dataplane/conntrack`, `sys/mappedfile` and the records of wire version 4 are built and tested beside `routing/flow`. No gateway uses them yet,
-except for `conntrack.FragmentTracker`. [The switch](#the-switch) is the plan.
+**State.** Gateways route on path groups since `ff803dff`, with wire version 4. [The switch](#the-switch) has what that changed and found.
 
 ## Problem
 
@@ -119,59 +118,39 @@ An independent, model-made review read `conntrack`, most of `pathgroup` and the 
 
 ## The switch
 
-Steps 1 to 5 touch different files, and can run at once after step 0. Wire version 4 is advertised only in step 6.
+`routing/flow` shrank from 6,402 lines to about 2,350, as the Flow API's layer over members. [The manual](../docs/design/previous-release.md) describes the adapter.
 
-**0. The seam** (first, by one person). `routing/flow` becomes the Flow API's layer over members, and keeps its exported `Info`, `Event`, `Request`, `Open`, `Close`, `Renew`, `Find` and `Scan`.
-So `server/apiserver`, `server/history`, `daemon/loop` and `lab/simulator/client.go` keep compiling. `gateway.go` creates a `pathgroup.Table`, calls `Start`, `Advance`, `SetConfig` and `SetProvisional`, and `dispatch.go`
-and `gateway/shard` route `ProtocolPathGroup`, `HandlePeerRestart` and `HandlePeerReady` as they do for flows. The simulator and `gatewaytest` keep a `mesh.HeapMemory` across a crash, and replace it at a reboot.
+### Departures from the plan
 
-**1. The Flow API's layer** (`routing/flow`).
-- Keep `open.go` (pending queues, `placeAtFormerSite`), `classify.go`, `lease.go`, `denial.go`, `event.go`, `activity.go`, `load.go` and `deleted_service.go`'s mapping by name. A placed flow is `Directory.JoinGroup` or `OpenGroup`, then `AddMember`.
-- Expand `EventChanged` over `Group.Members` into moved, rebound, second-path and suspension events, at most `workLimit` in a wake-up, with the move's time. The version is `Member.Version`. The owner's event now precedes the far end's.
-- `EventJoined` of an owned member is `EventRestored`, with the orphan lease. An inbound one is judged by `FindDenial`, and ended by `RemoveMember`.
-- For a minute after a reboot, an open with a tuple first calls `QueryTuple`. If both ends open one tuple, the higher site ID removes its member as `superseded`.
+| Plan | Built | Why |
+|---|---|---|
+| One `MoveGroup`, and another plan at the target's answer | The decision stays pending in `steering` | A plan draws its turn and its target. A second draw would square the pacing, and a drift of 10% a second would never find an answer of 250 ms |
+| A change of site is a move like any other | It needs a round trip that began after the decision | An edit removed a site just as the other died. The flow moved on a 100 ms old answer, and had no way back |
+| Skip groups without flows | Only without a forwarder | A download whose path has died sends nothing |
+| A member joins through the directory | Each has a decision of its own | Random spreading and shedding stay as they were. It costs 0.3 µs of an open |
+| A crash reports its flows at once | Only once the remote site has acknowledged them | A move that the crash kept from that site was a restoration on other paths, with expired evidence (seeds 10, 15) |
+| An answer by tuple restores the flow | Only if it is complete, recent and from the group's site. Otherwise it is a decision | A site that a flow had just left answered first (seeds 2, 145, 361, 930047) |
+| A minute of queries after a reboot | Until a site says that it has no orphans, and at most 35 s | A first boot looks like a reboot, so every new flow paid a round trip |
+| A window of 64 updates | 256, and growing, as before | 100,000 members took 9.9 s to reach a restarted site, where P6 allows 1.3 s |
 
-**2. Steering** (`routing/steering`, `ratecontrol/controller.go`, `gateway/{selector,quality,rates,status}.go`, `apiserver/config_preview.go`).
-- Replace `flow.Group` with `pathgroup.Group`. `AddGroup` and `RemoveGroup` follow from the events. Skip groups whose `FlowCount` and `Rate` are 0, or they keep paths in use for a minute.
-- `OfferMove`, `Move`, `WithdrawOffer`, `moveEachFlow`, `moveBudget`, `Plan.IsTentative` and `Group.Offer` become one `MoveGroup`. `Plan.Share` is drawn for each group, and `HasMovableFlow` is `!IsDwelling`.
-  `MovesFastestFlow` is `SplitMember`; the forwarder's flows split by themselves above 2 Mbit/s. Set `Placement.RateCap` to about a tenth of the path's capacity.
-- `Evidence` gains `AnswerTime` and `SiteSilence`, and `RoundTripTime` no longer drops to 0 while a packet is missing. **Test the target while the verdict is awaited**, and plan again at its answer, or each failover gains a round trip.
-- Call `SuspendJoins` on a suspicion or a breach of a path, and `SuspendAllJoins` on a drain, a withdrawal, a change of routes and the end of a pause. Shedding and grants need the same.
-- After a reboot, search paths to the sites that return mirrors. `restart_search.go` and `restart_owner.go` have the cases; the mapped file replaces the summary after a crash only.
+### What failed
 
-**3. The forwarder** (`dataplane/forwarder`, `daemon/forwarder.go`). `conntrack/fixture_test.go` is the same glue in 100 lines.
-- `egress.go` calls `TrackOutbound`, and `ingress.go` `ParseFlowHeader` and `TrackInbound`, once for each run of one flow. Both keep their checks of addresses. `frame.entry` becomes the `Route` and the header.
-- Packets with `VerdictHold` wait by key, under `quota.go`'s held bytes. Requests go to the core through `workQueue`, round robin by host, so that a scan of ACKs delays no other host's query.
-  Ask a service's site that has been silent for its `failover_delay` no further. `VerdictReset` is `ippacket.NewTCPReset`, sent back with label 0 for an inbound packet. Limit the rate of `OnDenial`.
-- The header's sequence and role replace `duplicateHeader`. `flowCopies` moves from the entry to the group. `DefaultMTU` becomes 1,372, and an optional field can split a full packet.
-- Keep `destination.go`'s rule for replies to a site that has left its service: clear the connection's mirror, so that it joins a group with `FormerSite` 0. `conntrack` has no call for that yet.
-- The daemon opens `groups` and `connections` with `mappedfile.Open`, with the mesh, the site and `MemoryFormat` as the format. If only one is restored, it deletes both. `HasLostState` is true unless they are, or the mesh is new.
-  The cookie key derives from the site's. It calls `OpenLAN` when the gateway has caught up, and `Expire` each second.
-- `history` and the metrics get the forwarder's flows from `Group.FlowCount`, not from events. Listings and dry runs add `ScanConnections` to the members.
+| First version | How it showed | Now |
+|---|---|---|
+| A tuple waited `failover_delay` plus 1.5 s for a silent site | `availability` in `process-faults` | It counts from that site's last answer, less 200 ms |
+| The same without the 1.5 s, from the request or the end of a catch-up | `availability` in 6 of 48 seeds, by 30 ms to 1 s | The same |
+| Routine records for a silent site waited for their 5 s | P6 in 10 of the first 25 seeds | A path that recovers repeats them at once, and a join prefers its group's path |
+| The target of every tentative move was probed each 150 ms | 2.8 instead of at most 2 relayed packets a second on a lossy line | Only once the present path is overdue |
+| All groups on a full path took the wider one in one review | 13 moves instead of 3 | One at a time |
+| A group's record went ahead of a member's leave | A closed flow moved at the remote site (seed 930132) | Leaves apply first, and an orphan does not follow |
+| A tick stepped every group on a path with one pair | 12% of the CPU of `main-job-busy` | Only the groups that need it |
 
-**4. The adapter for release 0.3** (one new package, cut from `flow/{peer,send,ack,receive,tombstone,poll}.go` and `wire/flow.go`). It sits between the table and the transport for sessions of wire version 3.
-- Outbound, a group with its members becomes bindings, and a move is a binding without an offer. A connection becomes a member when it first has a group to such a peer. Packets go without a header.
-- Inbound, bindings with one decision become a mirror under a label that the adapter assigns. It stores offers and returns restore records, because that owner relies on them.
-  It builds each packet's header from the binding or from the arrival path, with the sender as initiator unless a connection exists.
-- The peer's restore records become `RecordReturn` and answers. Its origin queries are answered from `AnswerQuery`, and queries to it are origin queries, whose answers go through `ImportConnection`.
-- When a session changes from version 3 to 4, both ends resend everything, as after a restart.
+### Results
 
-**5. Old files, checkers and contract.**
-- At the first start without mapped files, read `connections.bin`, `initiators.bin` (the runtime copy first; `ServiceSite` is the remote site) and `denied-flows.bin` into `ImportConnection`. The two initiators of `forgotten.go` are unknown.
-  Then delete them with `moves.journal`, `flows.summary` and `flows.log`, but only once the feature level forbids going back. Keep only `readRecords` and the two record types. Test an upgrade under traffic with a one-way denial.
-- `lab/checker/{restoration,lostdisk,dwell,symmetry}.go` and `audit/check_{restoration,flow}.go`: IDs survive a restart but not a reboot; a flow is new if both ends rebooted; a move that never reached the peer before a reboot did not happen;
-  the owner moves first. `lab/player` and `audit/flowclient.go` open the same tuple again after a reboot. `audit/mutant_test.go` quotes source lines that will be gone. Amend `docs/promises.md` first.
+Simulated, at 3,000 gateways, `main-job` with seed 101 had 0.259% of avoidable time at `e1d9118b`, and no violation. Seeds 145, 204 and 361 of [offers](offers.md) pass.
 
-**6. Advertise and judge.** Raise `wire.MaxVersion`, which also turns on [SIV](packet-cipher.md). Gates: random seeds no worse than before, seeds 145, 204 and 361, the rolling upgrade, and `main-job-busy` at 3,000 gateways.
-Rewrite `docs/design/{flows,forwarding,wire-protocol,architecture}.md` and the guides of the forwarder and the Flow API.
+### Costs
 
-**7. Delete.**
-
-| Where | Files |
-|---|---|
-| `routing/flow` | `restart*`, `journal*`, `log*`, `summary`, `offer`, `guard`, `move`, `dwell`, `group`, `second_path`, `suspension`, `tuple`, `model/`, and what the adapter has not taken of the exchange |
-| `dataplane/forwarder` | `cache`, `control`, `origin`, `initiators`, `initiatorfile`, `connections`, `connectionfile`, `cutoff`, `cutoffnotice`, `unbound`, `forgotten`, `denial`, and the shares of entries in `quota` |
-| Elsewhere | `daemon/flow_log.go`, the Flow API's waits for the log and for restoration (`flow_deferred.go`), and offers in `selector` |
-
-Move `appendFlowPath`, `readFlowPath`, `readFlowTuple` and `readBoundedUvarint` out of `wire/flow.go` before that file goes with the adapter. Each deleted fault test needs a successor with the same fault.
-The known issues 302, 303, 490 and 523 should end with this; check 78, 79, 85, 300, 410 and 412.
+- The summary on disk is gone. So the late cases of bugs 79 and 300 now follow any reboot, and not only a lost disk.
+- A group is the unit of pacing and of drift, so flows leave in steps of up to a tenth of a line.
+- A target that dies within a round trip and 250 ms of a move can still be taken. An offer's acknowledgement had narrowed that to half a round trip.

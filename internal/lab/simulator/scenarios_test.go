@@ -13,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/simulator"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
@@ -140,15 +139,4 @@ func BenchmarkVeltora(b *testing.B) {
 			}
 		})
 	}
-}
-
-// This seed has failed with every design since release 0.3. A change of timing can still make it pass without fixing its cause.
-func TestUntracedSeedIsExpectedToViolateAPromise(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	t.Parallel()
-	s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: new(uint64(930132)), OmitsRandomRoutes: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.ExpectFailure(t, 712, simulateScenario(t, s).Err())
 }

@@ -267,7 +267,8 @@ func (p *peer) getServiceTime() mesh.Time {
 
 func (o *outbox) handleTimeouts(now mesh.Time, p *peer) {
 	// A silent site gets all that it lacks in one update, so that it sees no move before the end of a member that preceded it.
-	if p.attempt >= lossAttempt && slices.ContainsFunc(p.updates, func(update sentUpdate) bool { return now >= update.deadline }) {
+	isSilent := p.silenceTime != 0 && now.Sub(p.silenceTime) >= 2*maxFirstTimeout
+	if isSilent && p.urgency == mesh.Urgent && p.isWindowOpen() && len(p.queues[0]) > 0 {
 		p.expediteTimeouts(now)
 	}
 	previousCount := p.inFlightCount
