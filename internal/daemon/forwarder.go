@@ -49,6 +49,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		OnStrayPacket: func(now mesh.Time, packet forwarder.StrayPacket) {
 			d.gateway.Speaker().HandleStrayPacket(now, packet.Sender, packet.Segment, packet.Destination)
 		},
+		OnDevicesOpened: d.routeInstaller.RequestPass,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane

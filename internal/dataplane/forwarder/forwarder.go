@@ -51,6 +51,8 @@ type Options struct {
 	// device like Device for it. Only Advance calls the first. If both are nil, such a segment passes no packet.
 	GetSegmentRoutes  func(mesh.SegmentID) *rib.Table
 	OpenSegmentDevice func(mesh.SegmentID) (Device, error)
+	// OnDevicesOpened follows the last of one or more calls of OpenSegmentDevice, unless it is nil. It must not block.
+	OnDevicesOpened func()
 	// DeviceName is the network interface whose drops the Statistics include. It may be empty.
 	DeviceName string
 	Logger     *slog.Logger // nil discards the log

@@ -86,10 +86,14 @@ func (f *Forwarder) runSegments(ctx context.Context) {
 		routes := *f.segments.routes.Load()
 		f.closeLANsExcept(routes)
 		var retry <-chan time.Time
+		openCount := len(*f.segments.lans.Load())
 		for segment := range routes {
 			if ctx.Err() == nil && f.findLAN(segment) == nil && !f.openLAN(segment) {
 				retry = time.After(recreateInterval)
 			}
+		}
+		if len(*f.segments.lans.Load()) > openCount && f.options.OnDevicesOpened != nil {
+			f.options.OnDevicesOpened()
 		}
 		select {
 		case <-ctx.Done():
