@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -78,6 +79,10 @@ func (c *Config) CheckFieldLevels(edit *Edit) error {
 		for _, change := range operation.Changes {
 			if required := fields.GetLevel(specTypes[operation.Kind], change.Path); required > level {
 				path, level = change.Path, required
+			}
+			// An older release does not know this value.
+			if strings.EqualFold(strings.TrimSpace(change.Value), string(policy.ActionBreakout)) && strings.EqualFold(change.Path, "action") {
+				path, level = change.String(), max(level, int(LevelSegments))
 			}
 		}
 	}

@@ -25,8 +25,8 @@ const LevelSegments FeatureLevel = 5
 const (
 	// MaxSegmentCount is the number of segments that a mesh may have besides the default one.
 	MaxSegmentCount = 128
-	// MaxSegmentID keeps an ID within 12 bits of a packet mark.
-	MaxSegmentID mesh.SegmentID = 1<<12 - 1
+	// MaxSegmentID keeps an ID within 12 bits of a packet mark, and leaves a value for each uplink.
+	MaxSegmentID mesh.SegmentID = 1<<12 - 1 - mesh.MaxUplinks
 )
 
 // SegmentSpec is the entry of KindSegment.

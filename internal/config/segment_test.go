@@ -39,7 +39,8 @@ func TestEachSegmentHasItsOwnRoutes(t *testing.T) {
 			}
 		}
 		for site, expected := range map[mesh.SiteID][]mesh.SegmentID{1: {0, cards, guest}, 4: {0, cards}, 5: {0, guest}, 6: nil} {
-			if actual := version.ListSiteSegments(site); !slices.Equal(actual, expected) || version.HasSegment(site, guest) != slices.Contains(expected, guest) {
+			actual := version.ListSiteSegments(site)
+			if !slices.Equal(actual, expected) || version.HasSegment(site, guest) != slices.Contains(expected, guest) {
 				t.Errorf("site %d: segments %v, expected %v", site, actual, expected)
 			}
 		}
@@ -65,7 +66,8 @@ func TestPoliciesMatchSegmentsAndGateSharedServices(t *testing.T) {
 		tuple := policy.FiveTuple{
 			Protocol: policy.ProtocolUDP, Source: netip.MustParseAddrPort(testCase.source), Destination: netip.MustParseAddrPort(testCase.destination),
 		}
-		selected, denial := active.ClassifyInSegment(testCase.segment, 3, tuple, 0), active.FindDenialInSegment(testCase.segment, 3, policy.DefaultID, tuple)
+		selected := active.ClassifyInSegment(testCase.segment, 3, tuple, 0)
+		denial := active.FindDenialInSegment(testCase.segment, 3, policy.DefaultID, tuple)
 		if selected.Name != testCase.expected || (denial != nil) != selected.Denies {
 			t.Errorf("segment %d, %v: policy %q and denial %v, expected %q", testCase.segment, tuple, selected.Name, denial != nil, testCase.expected)
 		}
@@ -178,7 +180,8 @@ func TestInventoryFileAddsAndPrunesSegments(t *testing.T) {
 		t.Fatal(err)
 	}
 	next := configtest.Apply(t, current, slices.Concat(plan.Batches...)...)
-	if actual, expected := fmt.Sprint(next.ExportSegments(), next.Site(3).Segments), "[{guest} {iot}] [{2 {[] []}} {3 {[10.0.3.0/24] []}}]"; actual != expected {
+	actual, expected := fmt.Sprint(next.ExportSegments(), next.Site(3).Segments), "[{guest} {iot}] [{2 {[] []}} {3 {[10.0.3.0/24] []}}]"
+	if actual != expected {
 		t.Errorf("segments %s, expected %s", actual, expected)
 	}
 }

@@ -81,7 +81,10 @@ func newRouteOptions(site mesh.SiteID, local *settings.Settings) kernelroute.Opt
 	return kernelroute.Options{
 		Site: site, DeviceName: local.Forwarder.Device, GuardFile: local.Forwarder.GuardFile,
 		ListBindings: func(active *config.Config) []uplink.Binding { return listBindings(active.Site(site), local) },
-		LANs:         lanNames, SegmentByLAN: segmentByLAN, ImportTables: getSegmentImportTables(local), CleartextPrefixes: cleartextPrefixes,
+		BindUplink: func(entry *config.Uplink) uplink.Binding {
+			return resolveBinding(local.FindUplink(entry.Name), entry.Endpoint)
+		},
+		LANs: lanNames, SegmentByLAN: segmentByLAN, ImportTables: getSegmentImportTables(local), CleartextPrefixes: cleartextPrefixes,
 	}
 }
 

@@ -14,13 +14,15 @@ type Action string
 const (
 	ActionAllow Action = "allow"
 	ActionDeny  Action = "deny"
+	// ActionBreakout allows flows, and sends those to addresses outside the mesh directly by an uplink.
+	ActionBreakout Action = "breakout"
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *Action) UnmarshalText(text []byte) error {
 	action := Action(strings.ToLower(string(text)))
-	if action != ActionAllow && action != ActionDeny {
-		return fmt.Errorf("unknown action %.64q, expected allow or deny", text)
+	if action != ActionAllow && action != ActionDeny && action != ActionBreakout {
+		return fmt.Errorf("unknown action %.64q, expected allow, deny or breakout", text)
 	}
 	*a = action
 	return nil

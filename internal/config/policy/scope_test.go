@@ -77,11 +77,11 @@ func TestDenialYieldsToEarlierPoliciesButNotToDSCP(t *testing.T) {
 
 func TestInvalidActionOrScopeIsRefused(t *testing.T) {
 	for expected, spec := range map[string]Spec{
-		"expected allow or deny": {Name: "a", Action: "drop"},
-		"cannot match dscp":      {Name: "a", Action: "Deny", Match: &MatchSpec{DSCP: []DSCP{0}}},
-		"list is empty":          {Name: "a", Sites: []string{}},
-		"regions[1]":             {Name: "a", Regions: []string{"east", "a,b"}},
-		"applies at every site":  {Name: DefaultName, Regions: []string{"east"}},
+		"expected allow, deny or breakout": {Name: "a", Action: "drop"},
+		"cannot match dscp":                {Name: "a", Action: "Deny", Match: &MatchSpec{DSCP: []DSCP{0}}},
+		"list is empty":                    {Name: "a", Sites: []string{}},
+		"regions[1]":                       {Name: "a", Regions: []string{"east", "a,b"}},
+		"applies at every site":            {Name: DefaultName, Regions: []string{"east"}},
 	} {
 		if _, err := Compile(2, spec); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected %q", err, expected)

@@ -71,11 +71,11 @@ var Isolation, _ = Compile(DefaultID, Spec{Name: "segment isolation", Action: Ac
 
 // ListSharedServiceRules returns, in match order, the policies on which FindSharedServiceDenial depends for the flows that
 // origin opens in any segment: those that have a rule without DSCP, up to the last that allows shared services.
-func (s *Set) ListSharedServiceRules(origin Origin) (rules []Spec) {
+func (s *Set) ListSharedServiceRules(origin Origin) (rules []*Policy) {
 	count := 0
 	for _, entry := range s.policies {
 		if entry.spec.Match != nil && entry.spec.Match.DSCP == nil && entry.AppliesAt(origin) {
-			if rules = append(rules, entry.spec); entry.spec.AllowSharedServices {
+			if rules = append(rules, entry); entry.spec.AllowSharedServices {
 				count = len(rules)
 			}
 		}

@@ -123,6 +123,9 @@ func checkLimits(policies []*Policy) error {
 	if matchEntryCount > maxMatchEntryCount {
 		return fmt.Errorf("total count of match values, sites and regions %d exceeds the maximum of %d", matchEntryCount, maxMatchEntryCount)
 	}
+	if count := len(ListBreakoutTargets(policies)); count > MaxBreakoutTargetCount {
+		return newTargetCountError(count)
+	}
 	return checkPolicyCount(len(policies))
 }
 

@@ -98,6 +98,7 @@ func (s *Spec) validate() error {
 		s.validateAction(),
 		s.validateScope(),
 		s.validateSegments(),
+		s.validateBreakout(),
 		yamlfile.PrefixPath("match", s.Match.validate()),
 		yamlfile.PrefixPath("sla", s.SLA.validate()),
 		validateTransports("transports", s.Transports),

@@ -23,15 +23,20 @@ type family struct {
 	icmpErrorTypes                               []byte // of the messages that quote a packet after icmpHeaderSize bytes
 	neighborDiscoveryTypes                       []byte
 	connectionSource, connectionDestination      expr.CtKey
+	echoRequestType                              byte
+	dscpShift                                    int // within the first two bytes
 }
 
 const icmpHeaderSize = 8
 
 var families = [...]family{
-	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}, nil, expr.CtKeySRCIP, expr.CtKeyDSTIP},
+	{
+		"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}, nil,
+		expr.CtKeySRCIP, expr.CtKeyDSTIP, 8, 2,
+	},
 	{
 		"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}, []byte{135, 136},
-		expr.CtKeySRCIP6, expr.CtKeyDSTIP6,
+		expr.CtKeySRCIP6, expr.CtKeyDSTIP6, 128, 6,
 	},
 }
 
@@ -126,6 +131,7 @@ type rulesetBuilder struct {
 
 	toDevice, fromDevice clause
 	forward, egress      *nftables.Chain
+	internetSets         map[*family]*nftables.Set // the addresses that may break out
 	// These only count, and are nil in lockedTable.
 	forwardSecond, forwardLast, preroutingFirst, preroutingLast, postroutingFirst, afterNAT *nftables.Chain
 }

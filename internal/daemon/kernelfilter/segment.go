@@ -37,7 +37,9 @@ type SegmentSpec struct {
 	// Exports lists the site's shared services by their own segment, which may be the default one.
 	Exports []Export
 	// SharedServiceRules decide, by their first match, which connections from a LAN reach those services.
-	SharedServiceRules []policy.Spec
+	SharedServiceRules []*policy.Policy
+	// Breakout also concerns the default segment.
+	Breakout BreakoutSpec
 }
 
 // Segment is an element of SegmentSpec.Segments.
@@ -78,10 +80,7 @@ func matchSegmentDevice(key expr.MetaKey) clause {
 func encodeNative(value uint32) []byte { return binary.NativeEndian.AppendUint32(nil, value) }
 
 func maskMark(keptBits, addedBits uint32) clause {
-	return clause{
-		&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
-		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 4, Mask: encodeNative(keptBits), Xor: encodeNative(addedBits)},
-	}
+	return clause{&expr.Meta{Key: expr.MetaKeyMARK, Register: register}, maskRegister(keptBits, addedBits)}
 }
 
 func matchSegmentMark(id mesh.SegmentID) clause {
@@ -94,8 +93,10 @@ func setSegmentMark(id mesh.SegmentID) clause {
 
 // addSegmentRules must precede the rules of the default segment, which would judge the packets of the others by their addresses.
 func (b *rulesetBuilder) addSegmentRules() {
-	if len(b.spec.Segments) > 0 || len(b.spec.ClosedInterfaces) > 0 {
+	if len(b.spec.Segments) > 0 || len(b.spec.ClosedInterfaces) > 0 || len(b.spec.Breakout.Segments) > 0 || len(b.spec.Exports) > 0 {
+		b.addInternetSets()
 		b.addSegmentEntryRules()
+		b.addBreakoutChecks()
 		b.addCrossingRules()
 		b.addRule(b.forward, b.addDispatch("into", expr.MetaKeyOIFNAME, func(segment *Segment, chain *nftables.Chain) {
 			b.addInterfaceRules(chain, expr.MetaKeyIIFNAME, segment.listInterfaces(), acceptPacket)
@@ -116,11 +117,13 @@ func (b *rulesetBuilder) addSegmentEntryRules() {
 	tracking := b.addChain("segment_tracking", nftables.ChainHookPrerouting, priorityFirst+1)
 	b.addRule(tracking, b.addDispatch("track", expr.MetaKeyIIFNAME, func(segment *Segment, chain *nftables.Chain) {
 		b.addSharedServiceTracking(segment, chain)
+		b.addBreakoutTracking(segment, chain)
 		b.addRule(chain, clause{&expr.Notrack{}})
 	}))
 	// The mark is set last, so that it survives another table that overwrites the whole mark.
 	marking := b.addChain("segment_marking", nftables.ChainHookPrerouting, priorityLast-1)
 	b.addReplyMarking(marking)
+	b.addBreakoutRouting(marking)
 	b.addRule(marking, b.addDispatch("mark", expr.MetaKeyIIFNAME, func(segment *Segment, chain *nftables.Chain) {
 		b.addRule(chain, setSegmentMark(segment.ID))
 	}))
@@ -174,6 +177,7 @@ func listLinkProtocols(portOffset uint32) []clause {
 func (b *rulesetBuilder) addSegmentOutputRules() {
 	output, unmarked := b.addChain("segment_output", nftables.ChainHookOutput, priorityLast), b.addNamedChain("unmarked_output")
 	misrouted := b.addNamedChain("misrouted_output")
+	b.addRule(output, b.matchBreakout(), acceptPacket) // addBreakoutChecks judges it after its second routing.
 	for f := range iterateFamilies {
 		for _, messageType := range append(slices.Clone(f.icmpErrorTypes), f.echoReplyType) {
 			b.addRule(unmarked, f.matchICMPType(messageType), discardPacket)

@@ -10,7 +10,6 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -107,14 +106,8 @@ func (b *rulesetBuilder) addCrossingRules() {
 	if len(b.spec.Exports) == 0 {
 		return
 	}
-	const priorityBeforeOtherNAT = 90
-	nat := b.conn.AddChain(&nftables.Chain{
-		Table: b.table, Name: "shared_service_nat", Type: nftables.ChainTypeNAT,
-		Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityRef(priorityBeforeOtherNAT),
-	})
-	b.addRule(nat, b.matchSharedConnection(), clause{&expr.Masq{}})
-
-	crossing, toService, rules := b.addNamedChain("crossing"), b.addServiceSideChain(), b.compileSharedServiceRules()
+	b.addMasquerade("shared_service_nat", b.matchSharedConnection())
+	crossing, toService, rules := b.addNamedChain("crossing"), b.addServiceSideChain(), b.compilePolicies(b.spec.SharedServiceRules)
 	b.addRule(b.forward, b.matchSharedConnection(), goToChain(crossing))
 	for segment := range b.spec.iterateClientSegments {
 		client, fromLAN := b.addNamedChain(fmt.Sprint("crossing_segment_", segment.ID)), b.addNamedChain(fmt.Sprint("policies_segment_", segment.ID))
@@ -128,8 +121,8 @@ func (b *rulesetBuilder) addCrossingRules() {
 			b.addRule(fromLAN, matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), matchRelated, goToChain(toService))
 		}
 		for _, rule := range rules {
-			if verdict := discardPacket; len(segment.LANs) > 0 && rule.appliesIn(segment.Name) {
-				if rule.spec.AllowSharedServices {
+			if verdict := discardPacket; len(segment.LANs) > 0 && rule.policy.AppliesInSegment(segment.Name) {
+				if rule.policy.Spec().AllowSharedServices {
 					verdict = goToChain(toService)
 				}
 				b.addRule(fromLAN, rule.match, verdict)
@@ -139,6 +132,15 @@ func (b *rulesetBuilder) addCrossingRules() {
 		b.addRule(client, discardPacket)
 	}
 	b.addRule(crossing, discardPacket)
+}
+
+func (b *rulesetBuilder) addMasquerade(chainName string, match clause) {
+	const priorityBeforeOtherNAT = 90
+	nat := b.conn.AddChain(&nftables.Chain{
+		Table: b.table, Name: chainName, Type: nftables.ChainTypeNAT,
+		Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityRef(priorityBeforeOtherNAT),
+	})
+	b.addRule(nat, match, clause{&expr.Masq{}})
 }
 
 // addServiceSideChain returns a chain that accepts a packet whose other interface is a LAN of the service's segment, and drops any other.
@@ -153,81 +155,4 @@ func (b *rulesetBuilder) addServiceSideChain() *nftables.Chain {
 	}
 	b.addRule(chain, discardPacket)
 	return chain
-}
-
-// matchConnection looks a field of the connection's first packet up in set. It returns nil if set is nil.
-func matchConnection(key expr.CtKey, set *nftables.Set) clause {
-	if set == nil {
-		return nil
-	}
-	return clause{loadConnection(key), &expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID}}
-}
-
-// compiledRule matches the connections of one family and one protocol that a policy matches.
-type compiledRule struct {
-	spec  *policy.Spec
-	match clause
-}
-
-func (r compiledRule) appliesIn(segmentName string) bool {
-	names := r.spec.Match.Segments
-	return names == nil || slices.ContainsFunc(names, func(name string) bool { return policy.IsSameName(name, segmentName) })
-}
-
-func (b *rulesetBuilder) compileSharedServiceRules() (rules []compiledRule) {
-	for index := range b.spec.SharedServiceRules {
-		spec, name := &b.spec.SharedServiceRules[index], fmt.Sprint("policy_", index)
-		ports := slices.Concat(
-			b.addPortMatch(name+"_src_ports", expr.CtKeyPROTOSRC, spec.Match.SourcePorts),
-			b.addPortMatch(name+"_dst_ports", expr.CtKeyPROTODST, spec.Match.DestinationPorts))
-		for f := range iterateFamilies {
-			sources := b.addPrefixMatch(f, name+"_src", f.connectionSource, spec.Match.SourcePrefixes)
-			destinations := b.addPrefixMatch(f, name+"_dst", f.connectionDestination, spec.Match.DestinationPrefixes)
-			if sources == nil || destinations == nil {
-				continue
-			}
-			for _, protocol := range listProtocolMatches(spec.Match) {
-				rules = append(rules, compiledRule{spec, slices.Concat(f.matchVersion(), protocol, sources, destinations, ports)})
-			}
-		}
-	}
-	return rules
-}
-
-// listProtocolMatches returns one empty match if match accepts every protocol.
-func listProtocolMatches(match *policy.MatchSpec) (matches []clause) {
-	const protocolCount = 256
-	for number := range protocolCount {
-		if match.AcceptsProtocol(policy.Protocol(number)) {
-			matches = append(matches, matchMeta(expr.MetaKeyL4PROTO, byte(number)))
-		}
-	}
-	if len(matches) == protocolCount {
-		return []clause{{}}
-	}
-	return matches
-}
-
-// addPrefixMatch returns an empty match for nil prefixes, and nil if they have no address of f.
-func (b *rulesetBuilder) addPrefixMatch(f *family, name string, key expr.CtKey, prefixes []netip.Prefix) clause {
-	if prefixes == nil {
-		return clause{}
-	}
-	return matchConnection(key, b.addSet(f, name, newMembers(prefixes)))
-}
-
-// addPortMatch returns an empty match for nil ranges.
-func (b *rulesetBuilder) addPortMatch(name string, key expr.CtKey, ranges []policy.PortRange) clause {
-	if ranges == nil {
-		return clause{}
-	}
-	var elements []nftables.SetElement
-	for index, port := range policy.ListPortBoundaries(ranges) {
-		if port <= 0xffff { // A range that includes the last port has no end.
-			elements = append(elements, nftables.SetElement{Key: binary.BigEndian.AppendUint16(nil, uint16(port)), IntervalEnd: index%2 == 1})
-		}
-	}
-	set := &nftables.Set{Table: b.table, Name: name, KeyType: nftables.TypeInetService, Interval: true}
-	_ = b.conn.AddSet(set, elements)
-	return matchConnection(key, set)
 }

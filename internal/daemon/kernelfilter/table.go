@@ -68,8 +68,8 @@ func (t *Table) install(conn *nftables.Conn, spec Spec) error {
 		return err
 	}
 	t.spec, t.generation = spec, current.ID+1
-	if len(spec.Exports) > 0 {
-		if err := addZoneRules(&spec.SegmentSpec); err != nil {
+	if zones := spec.listZoneChains(); len(zones) > 0 {
+		if err := addZoneRules(zones); err != nil {
 			return err
 		}
 		t.generation++

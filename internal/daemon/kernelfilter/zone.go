@@ -7,11 +7,27 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// addZoneRules adds "ct original zone set" to the zone chain of each client segment in ownTable, in one transaction.
+// listZoneChains returns the zone that each chain must set, by the chain's name.
+func (s *SegmentSpec) listZoneChains() map[string]uint16 {
+	zones := make(map[string]uint16)
+	for segment := range s.iterateClientSegments {
+		zones[getZoneChainName(segment.ID)] = zoneBase + uint16(segment.ID)
+	}
+	for _, id := range s.Breakout.Segments {
+		if id != mesh.DefaultSegment {
+			zones[getBreakoutZoneChainName(id)] = breakoutZoneBase + uint16(id)
+		}
+	}
+	return zones
+}
+
+// addZoneRules adds "ct original zone set" to each chain of zones in ownTable, in one transaction.
 // Package nftables cannot encode the direction of a zone, so these rules follow the table. Until then no packet crosses.
-func addZoneRules(spec *SegmentSpec) error {
+func addZoneRules(zones map[string]uint16) error {
 	conn, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
 		return err
@@ -19,8 +35,8 @@ func addZoneRules(spec *SegmentSpec) error {
 	defer conn.Close()
 	batchHeader := binary.BigEndian.AppendUint16([]byte{unix.AF_UNSPEC, unix.NFNETLINK_V0}, unix.NFNL_SUBSYS_NFTABLES)
 	messages := []netlink.Message{{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batchHeader}}
-	for segment := range spec.iterateClientSegments {
-		attributes, err := encodeZoneRule(segment)
+	for chainName, zone := range zones {
+		attributes, err := encodeZoneRule(chainName, zone)
 		if err != nil {
 			return err
 		}
@@ -35,20 +51,20 @@ func addZoneRules(spec *SegmentSpec) error {
 		_, err = conn.Receive()
 	}
 	if err != nil {
-		return fmt.Errorf("add the conntrack zones of the shared services: %w", err)
+		return fmt.Errorf("add the conntrack zones of the segments: %w", err)
 	}
 	return nil
 }
 
-func encodeZoneRule(segment *Segment) ([]byte, error) {
-	loadZone, err := expr.Marshal(byte(ownTable.Family), &expr.Immediate{Register: register, Data: encodeZone(segment.ID)})
+func encodeZoneRule(chainName string, zone uint16) ([]byte, error) {
+	loadZone, err := expr.Marshal(byte(ownTable.Family), &expr.Immediate{Register: register, Data: binary.NativeEndian.AppendUint16(nil, zone)})
 	if err != nil {
 		return nil, err
 	}
 	rule := netlink.NewAttributeEncoder()
 	rule.ByteOrder = binary.BigEndian
 	rule.String(unix.NFTA_RULE_TABLE, ownTable.Name)
-	rule.String(unix.NFTA_RULE_CHAIN, getZoneChainName(segment.ID))
+	rule.String(unix.NFTA_RULE_CHAIN, chainName)
 	rule.Nested(unix.NFTA_RULE_EXPRESSIONS, func(list *netlink.AttributeEncoder) error {
 		list.Bytes(unix.NLA_F_NESTED|unix.NFTA_LIST_ELEM, loadZone)
 		list.Nested(unix.NFTA_LIST_ELEM, func(expression *netlink.AttributeEncoder) error {

@@ -34,6 +34,7 @@ type Guard struct {
 	LANInterfaces []string     `json:"lan_interfaces,omitempty"`
 	LANSource     LANSource    `json:"lan_source"`
 	SegmentLANs   []SegmentLAN `json:"segment_lans,omitempty"`
+	Tracking      Tracking     `json:"tracking,omitzero"`
 	// FormerUplinks are those of the earlier release, while LANSource is LANSourcePending.
 	FormerUplinks []string `json:"former_uplinks,omitempty"`
 	// Shared lists the remote prefixes that also contain addresses of the underlay. The address space is always treated like those.

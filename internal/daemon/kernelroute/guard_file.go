@@ -79,6 +79,9 @@ func parseGuard(data []byte) (*Guard, error) {
 	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.SharedResolvers,
 		guard.SpaceResolvers, guard.SharedLocal, guard.Inventory.AddressSpace, guard.Inventory.Announceable, guard.Inventory.Exposed,
 		guard.Underlay.Subnets, guard.Underlay.Overlaps, guard.Underlay.OverlappedRouters)
+	for _, shared := range guard.Tracking.SharedPrefixes {
+		prefixes = append(prefixes, shared...)
+	}
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)
 	}

@@ -104,7 +104,8 @@ type hostState struct {
 	*hostReading
 	deviceName        string
 	bindings          []uplink.Binding
-	cleartextPrefixes map[string][]netip.Prefix // see Options
+	bindUplink        func(*config.Uplink) uplink.Binding // see Options
+	cleartextPrefixes map[string][]netip.Prefix           // see Options
 	lanSource         LANSource
 	// lanNames holds the declared LANs, including those that do not exist now, but not those of boundLANNames.
 	lanNames []string
@@ -120,6 +121,7 @@ type hostState struct {
 // newHostState takes the guard of the previous pass or process, or nil.
 func newHostState(reading *hostReading, options Options, bindings []uplink.Binding, segmentLANs []SegmentLAN, previous *Guard) *hostState {
 	h := &hostState{hostReading: reading, deviceName: options.DeviceName, bindings: bindings, cleartextPrefixes: options.CleartextPrefixes}
+	h.bindUplink = options.BindUplink
 	h.setSegmentLANs(segmentLANs)
 	declaredNames := options.LANs
 	if h.lanSource = LANSourceSettings; declaredNames == nil {

@@ -33,6 +33,8 @@ type Options struct {
 	ImportTables map[string]uint32
 	// ListBindings returns the ports of the site's uplinks under a configuration. It must be safe for concurrent use.
 	ListBindings func(active *config.Config) []uplink.Binding
+	// BindUplink returns the port of one of them. Only a site with Internet breakout needs it.
+	BindUplink func(entry *config.Uplink) uplink.Binding
 	// CleartextPrefixes lists, by the name of an uplink's interface, the site's addresses whose decrypted packets may leave by it.
 	CleartextPrefixes map[string][]netip.Prefix
 }
@@ -51,7 +53,9 @@ type Handlers struct {
 	// RepairDevice restores the TUN device, which another program may have changed or deleted.
 	RepairDevice func() error
 	SetDelivery  func(delivery *Delivery)
-	SetProblem   func(cause readiness.Cause, err error)
+	// SetBreakout may be nil.
+	SetBreakout func(Breakout)
+	SetProblem  func(cause readiness.Cause, err error)
 }
 
 // Installer keeps the kernel's rules and routes, and the guard file, in step with the configuration and the host.
@@ -170,9 +174,10 @@ func (i *Installer) GuardVersion(next *config.Config) {
 	}
 }
 
-// hasSameKernelState reports whether two versions need the same rules, routes and filter. Policies matter only for shared services.
+// hasSameKernelState reports whether two versions need the same rules, routes and filter. Policies matter only for shared services and breakout.
 func hasSameKernelState(a, b *config.Config) bool {
-	return a.HasSameInventory(b) && (len(a.SharedServices()) == 0 || a.Policies.Digest() == b.Policies.Digest())
+	return a.HasSameInventory(b) &&
+		(a.Policies.Digest() == b.Policies.Digest() || len(a.SharedServices()) == 0 && !a.Policies.HasBreakout() && !b.Policies.HasBreakout())
 }
 
 // replaceInput returns false if the input is no longer previous. It keeps a newer configuration, which GuardVersion has selected.
@@ -211,7 +216,7 @@ func (i *Installer) RequestPass() { wakeup.Send(i.hostChanges) }
 // CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
 // It also has a deleted guard file written again. It must be called periodically. It is safe for concurrent use.
 func (i *Installer) CheckHost(delivery *Delivery) {
-	if result := i.result.Load(); i.file.isMissing() || result != nil && len(result.segments.filter.Segments) > 0 && enableMarkReflection() != nil {
+	if result := i.result.Load(); i.file.isMissing() || result != nil && len(result.segments.rules) > 0 && enableMarkReflection() != nil {
 		i.RequestPass()
 	}
 	status := i.filter.ReadStatus(time.Now(), delivery.lanNames[rtnl.IPv4], delivery.lanNames[rtnl.IPv6])
@@ -283,8 +288,11 @@ func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, 
 	previous, result := i.result.Load(), i.planPass(*i.input.Load())
 	announced, i.kernel.announced = i.kernel.announced, nil
 	planner := newSegmentPlanner(result.installerInput, i.options.Site, result.host, i.kernel.importedRoutes)
+	planner.retainTracking(result.guard.Tracking)
 	segmentErr := i.kernel.prepareSegments(planner)
-	result.segments = planner.buildPlan(result.guard)
+	if result.segments = planner.buildPlan(result.guard); !result.isCatchingUp {
+		result.guard.Tracking = planner.describeTracking()
+	}
 
 	// The file comes first, so that a boot guards every prefix that has carried a packet.
 	fileErr := i.file.update(result.guard)
@@ -307,6 +315,9 @@ func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, 
 	delivery := result.host.describeDelivery(result.config, result.guard.Inventory)
 	planner.extendDelivery(delivery)
 	i.handlers.SetDelivery(delivery)
+	if i.handlers.SetBreakout != nil {
+		i.handlers.SetBreakout(planner.breakout)
+	}
 	return announced, hasRead, result.isComplete
 }
 
@@ -326,6 +337,9 @@ func (i *Installer) planPass(input installerInput) *passResult {
 	guard := newGuard(input.config, selectInventory(input, i.options.Site, previous, endpoints, i.kernel, host), endpoints, host)
 	if input.isCatchingUp {
 		guard.withholdNewExemptions(previous, host)
+		if previous != nil {
+			guard.Tracking = previous.Tracking
+		}
 	}
 	inventory := guard.Inventory
 	return &passResult{

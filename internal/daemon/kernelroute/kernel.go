@@ -75,7 +75,7 @@ func InstallGuard(options Options, genesis *config.Config) error {
 		return loadErr
 	}
 	return errors.Join(loadErr, withKernel(options.DeviceName, func(k *kernel) error {
-		host := options.newHostState(k.reading, genesis, guard)
+		host, tracking := options.newHostState(k.reading, genesis, guard), cmp.Or(guard, new(Guard)).Tracking
 		if genesis != nil {
 			endpoints := listEndpoints(genesis)
 			inventory := selectInventory(installerInput{config: genesis, isCatchingUp: true}, options.Site, guard, endpoints, k, host)
@@ -90,6 +90,7 @@ func InstallGuard(options Options, genesis *config.Config) error {
 			guard.LANInterfaces = host.lanNames
 		}
 		planner := newSegmentPlanner(installerInput{isCatchingUp: true}, options.Site, host, nil)
+		planner.retainTracking(tracking)
 		_ = k.prepareSegments(planner) // The segments are safe after a failure, and the gateway reports it.
 		segments := planner.buildPlan(guard)
 		return cmp.Or(k.applyRouting(guard, host, segments), new(kernelfilter.Table).Install(guard.newFilterSpec(host, segments)))

@@ -132,6 +132,7 @@ type segmentPlanner struct {
 	site            mesh.SiteID
 	host            *hostState
 	segments        []*segmentState // in ID order
+	breakout        Breakout
 	announcingSites []*config.Site
 }
 
@@ -174,6 +175,7 @@ func newSegmentPlanner(input installerInput, site mesh.SiteID, host *hostState, 
 			p.filter.ClosedInterfaces = append(p.filter.ClosedInterfaces, link.Name)
 		}
 	}
+	p.selectBreakoutSegments()
 	return p
 }
 
@@ -183,8 +185,9 @@ func isLinkScope(prefix netip.Prefix) bool {
 	})
 }
 
+// hasSegments also reports true for breakout in the default segment, which uses the same marks.
 func (p *segmentPlanner) hasSegments() bool {
-	return len(p.segments)+len(p.filter.ClosedInterfaces) > 0
+	return len(p.segments)+len(p.filter.ClosedInterfaces)+len(p.filter.Breakout.Segments)+len(p.filter.Exports) > 0
 }
 
 // closeSegments makes all their interfaces pass no packet.
@@ -192,7 +195,8 @@ func (p *segmentPlanner) closeSegments() {
 	for _, segment := range p.segments {
 		p.filter.ClosedInterfaces = append(append(p.filter.ClosedInterfaces, segment.LANs...), mesh.GetSegmentDeviceName(segment.ID))
 	}
-	p.segments, p.config = nil, config.NewEmpty()
+	p.segments, p.config, p.breakout = nil, config.NewEmpty(), Breakout{}
+	p.filter = kernelfilter.SegmentSpec{ClosedInterfaces: p.filter.ClosedInterfaces}
 }
 
 // buildPlan must be called once. guard is that of the default segment.
@@ -208,6 +212,7 @@ func (p *segmentPlanner) buildPlan(guard *Guard) segmentPlan {
 		p.filter.Segments = append(p.filter.Segments, segment.Segment)
 	}
 	p.addMaskingTables(guard)
+	p.addBreakout(guard)
 	p.addRules(guard)
 	for index := range p.routes {
 		p.routes[index].Protocol = routeProtocol
@@ -271,7 +276,7 @@ func (p *segmentPlanner) addExports() {
 	}
 	for _, rule := range p.config.Policies.ListSharedServiceRules(p.config.Site(p.site).Origin()) {
 		isExported := func(prefix netip.Prefix) bool { return slices.ContainsFunc(exported, prefix.Overlaps) }
-		if prefixes := rule.Match.DestinationPrefixes; len(exported) > 0 && (prefixes == nil || slices.ContainsFunc(prefixes, isExported)) {
+		if prefixes := rule.Spec().Match.DestinationPrefixes; len(exported) > 0 && (prefixes == nil || slices.ContainsFunc(prefixes, isExported)) {
 			p.filter.SharedServiceRules = append(p.filter.SharedServiceRules, rule)
 		}
 	}

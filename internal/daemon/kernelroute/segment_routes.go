@@ -15,6 +15,9 @@ const (
 	// segmentTableBase plus the ID of a segment is its table. The base itself discards the packets of closed interfaces.
 	segmentTableBase = 7_470_000
 
+	// maxMarkID follows the IDs of the segments and those that stand for the uplinks, which have tables too.
+	maxMarkID = config.MaxSegmentID + mesh.MaxUplinks
+
 	// The main table has the routes of all LANs. These two tables hide those of the other segments from the default one.
 	localMaskTable = 7475 // within the local prefixes, before the guard consults the main table
 	mainMaskTable  = 7476 // everywhere, before the host's last rule does
@@ -29,13 +32,13 @@ var wholeAddressRanges = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified()
 func getSegmentTable(id mesh.SegmentID) uint32 { return segmentTableBase + uint32(id) }
 
 func isSegmentTable(table uint32) bool {
-	return table == localMaskTable || table == mainMaskTable || table >= segmentTableBase && table <= getSegmentTable(config.MaxSegmentID)
+	return table == localMaskTable || table == mainMaskTable || table >= segmentTableBase && table <= getSegmentTable(maxMarkID)
 }
 
 // listSegmentTables returns every table for which isSegmentTable is true.
 func listSegmentTables() []uint32 {
 	tables := []uint32{localMaskTable, mainMaskTable}
-	for id := range config.MaxSegmentID + 1 {
+	for id := range maxMarkID + 1 {
 		tables = append(tables, getSegmentTable(id))
 	}
 	return tables

@@ -100,8 +100,12 @@ func (p *segmentPlanner) listSegmentRules(segment *segmentState) (rules []rtnl.R
 		rules = append(rules, rule)
 	}
 	// A tunnel that serves as a LAN copies the mark to its outer packets, which belong to the host.
+	reply := rtnl.Rule{Priority: prioritySegmentReply, Mark: mark, MarkMask: kernelfilter.SegmentMarkMask, IsICMP: true, Table: table}
+	if rules = append(rules, reply); slices.Contains(p.filter.Breakout.Segments, segment.ID) {
+		reply.IsICMP, reply.IsTCP = false, true // for a reset
+		rules = append(rules, reply)
+	}
 	return append(rules,
-		rtnl.Rule{Priority: prioritySegmentReply, Mark: mark, MarkMask: kernelfilter.SegmentMarkMask, IsICMP: true, Table: table},
 		rtnl.Rule{Priority: prioritySegmentBucket + uint32(segment.ID%markBucketCount), Mark: mark, MarkMask: kernelfilter.SegmentMarkMask, Table: table})
 }
 

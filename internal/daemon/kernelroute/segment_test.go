@@ -17,7 +17,8 @@ import (
 func createSegmentHost(tb testing.TB, guestAddress string) Options {
 	options := createHost(tb)
 	for _, name := range []string{"guest", "pmseg1"} {
-		netnstest.RunCommands(tb, fmt.Sprintf("link add name %[1]s up type veth peer name peer-%[1]s\nlink set dev peer-%[1]s up\nlink show dev %[1]s", name))
+		netnstest.RunCommands(tb,
+			fmt.Sprintf("link add name %[1]s up type veth peer name peer-%[1]s\nlink set dev peer-%[1]s up\nlink show dev %[1]s", name))
 	}
 	// The default LAN's route comes last, so that the main table prefers the other.
 	netnstest.RunCommands(tb, "address flush dev lan scope global\naddress add "+guestAddress+" dev guest\naddress add 10.0.6.1/24 dev lan")
@@ -57,7 +58,8 @@ func TestSegmentLookups(t *testing.T) {
 			"192.168.1.2" + fromLAN: "isp", "10.0.6.2" + fromOtherGuest: "pmseg1", "192.168.1.2 from 192.168.1.1": "guest",
 		}},
 		"the uplink's subnet": {"198.18.6.3/24", "update site site-6 segments.guest={}",
-			"route replace 198.18.6.0/24 dev guest\nroute append 198.18.6.0/24 dev isp", map[string]string{"198.18.6.1": "isp", "198.18.6.1" + fromMesh: "guest"}},
+			"route replace 198.18.6.0/24 dev guest\nroute append 198.18.6.0/24 dev isp",
+			map[string]string{"198.18.6.1": "isp", "198.18.6.1" + fromMesh: "guest"}},
 		"a default route to a firewall": {"192.168.1.1/24",
 			"update site site-6 segments.guest.prefixes=10.1.1.0/25; update site site-1 segments.guest.prefixes=10.1.0.0/16;" +
 				"update site site-2 segments.guest.permitted_prefixes=10.2.0.0/16",
@@ -105,14 +107,16 @@ func TestSegmentsAreGuardedAtBoot(t *testing.T) {
 	if err := RemoveGuard(); err != nil {
 		t.Fatal(err)
 	}
-	if output, _ := exec.Command("sh", "-c", "ip rule; ip -6 rule; ip route show table all").CombinedOutput(); strings.Contains(string(output), "proto 74") {
+	output, _ := exec.Command("sh", "-c", "ip rule; ip -6 rule; ip route show table all").CombinedOutput()
+	if strings.Contains(string(output), "proto 74") {
 		t.Errorf("rules or routes remain after the removal:\n%s", output)
 	}
 }
 
 func TestRepeatedPassChangesNoSegment(t *testing.T) {
 	options := createSegmentHost(t, "10.0.6.1/24")
-	netnstest.RunCommands(t, "address add fd00:6::1/64 dev guest nodad\nroute add fd00:7::/64 via fd00:6::9 dev guest\nroute add 10.7.0.0/16 via 10.0.6.9 dev guest")
+	netnstest.RunCommands(t, "address add fd00:6::1/64 dev guest nodad\nroute add fd00:7::/64 via fd00:6::9 dev guest")
+	netnstest.RunCommands(t, "route add 10.7.0.0/16 via 10.0.6.9 dev guest")
 	installer := installActive(t, options, addGuestSegment(t, "update site site-6 segments.guest={};"+
 		"create service dns sites=site-6 shared_with=guest prefixes=10.0.6.53/32; create policy dns match.segments=guest allow_shared_services=true"))
 	expected := installer.kernel.installed

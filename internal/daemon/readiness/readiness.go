@@ -22,6 +22,7 @@ const (
 	CauseLANSetting         Cause = "lan_setting"
 	CauseAddressOverlap     Cause = "address_overlap"
 	CauseLANUnreachable     Cause = "lan_unreachable"
+	CauseBreakout           Cause = "breakout"
 	CauseDisk               Cause = "disk"
 	CauseGuardFile          Cause = "guard_file"
 	CauseEndpointMismatch   Cause = "endpoint_mismatch"
@@ -33,7 +34,8 @@ const (
 var Causes = []Cause{
 	CauseRevoked, CauseDuplicateKey, CauseForwardingDisabled, CauseStrictRPFilter, CauseAcceptRA, CauseRouteInstallation,
 	CauseLANSetting, CauseForeignRule, CauseHostFirewall,
-	CauseLANUnreachable, CauseAddressOverlap, CauseDisk, CauseGuardFile, CauseEndpointMismatch, CauseCatchingUp, CauseNoPeer,
+	CauseLANUnreachable, CauseAddressOverlap, CauseBreakout,
+	CauseDisk, CauseGuardFile, CauseEndpointMismatch, CauseCatchingUp, CauseNoPeer,
 }
 
 // Problem is a fault that is present.

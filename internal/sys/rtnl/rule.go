@@ -24,6 +24,7 @@ type Rule struct {
 	// FirstICMPType and LastICMPType select the ICMP messages, of the rule's family, that the host itself sends.
 	FirstICMPType, LastICMPType uint8
 	IsICMP                      bool // selects all ICMP messages of the family
+	IsTCP                       bool
 	// Mark is compared with the bits of a packet's mark that MarkMask has.
 	Mark, MarkMask uint32
 
@@ -98,6 +99,9 @@ func encodeRule(rule Rule) *message {
 	if rule.IsICMP {
 		m.addBytes(unix.FRA_IP_PROTO, []byte{icmpProtocols[rule.Family]})
 	}
+	if rule.IsTCP {
+		m.addBytes(unix.FRA_IP_PROTO, []byte{unix.IPPROTO_TCP})
+	}
 	m.addUint32(unix.FRA_FWMARK, rule.Mark)
 	m.addUint32(unix.FRA_FWMASK, rule.MarkMask)
 	m.addUint32(unix.FRA_SUPPRESS_IFGROUP, rule.SuppressedGroup)
@@ -138,7 +142,7 @@ func parseRule(data []byte) (Rule, bool) {
 		case attributeType == unix.FRA_SUPPRESS_PREFIXLEN && number != math.MaxUint32:
 			rule.MinPrefixLength = int(number) + 1
 		case attributeType == unix.FRA_IP_PROTO && len(value) == 1:
-			rule.IsICMP = value[0] == icmpProtocols[rule.Family]
+			rule.IsICMP, rule.IsTCP = value[0] == icmpProtocols[rule.Family], value[0] == unix.IPPROTO_TCP
 		case attributeType == unix.FRA_FWMARK:
 			rule.Mark = number
 		case attributeType == unix.FRA_FWMASK:

@@ -102,7 +102,7 @@ func BenchmarkSegments(b *testing.B) {
 		samples[name+"-MB"] = []float64{megabytes}
 	}
 	startTime := time.Now()
-	segmented.runCommand(segmented.client, "site set site-6 segments.s001.prefixes=10.0.6.0/24,fd00:6::/64,10.9.0.0/24 --key "+segmented.directory+"/operator.key")
+	segmented.submitEdit(segmented.client, "site set site-6 segments.s001.prefixes=10.0.6.0/24,fd00:6::/64,10.9.0.0/24")
 	waitUntil(b, "the edit", func() bool {
 		return strings.Contains(segmented.runCommand(segmented.client, "site get site-6"), "10.9.0.0/24")
 	})

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -99,12 +100,7 @@ func TestSharedServiceAcrossSegments(t *testing.T) {
 			connections[fmt.Sprint(client, " tills")] = client.waitForName("192.168.77.1", sharedPort, 0, "tills 10.0.5.1")
 		}
 	}
-	m.restartSite(m.server, os.Kill)
-	for name, connection := range connections {
-		if !isEchoed(connection, name, transferSize, transferTimeout) {
-			t.Errorf("the transfer of %s failed after a restart of the service's gateway", name)
-		}
-	}
+	m.checkTransfersOutlastRestart(m.server, slices.Collect(maps.Values(connections)))
 	for _, site := range []*testSite{m.server, m.client} {
 		if line, _ := m.findHost("guest", site.id).fetchName(sharedIPv4, privatePort, 0); line != "" {
 			t.Errorf("a guest at site %d reached %q on a port that no policy allows", site.id, line)
@@ -120,6 +116,26 @@ func TestSharedServiceAcrossSegments(t *testing.T) {
 			t.Errorf("the edit for the guests has ended a connection of segment cards at site %d", site)
 		}
 	}
+}
+
+// checkTransfersOutlastRestart keeps data in flight on each connection to a server of serveName, until site is ready again.
+func (m *testMesh) checkTransfersOutlastRestart(site *testSite, connections []net.Conn) {
+	var transfers sync.WaitGroup
+	var isReady atomic.Bool
+	for index, connection := range connections {
+		transfers.Go(func() {
+			for isLast := false; !isLast; time.Sleep(5 * time.Millisecond) {
+				if isLast = isReady.Load(); !isEchoed(connection, fmt.Sprint(index), transferSize/32, transferTimeout) {
+					m.tb.Errorf("the transfer from %v to %v failed around a restart", connection.LocalAddr(), connection.RemoteAddr())
+					return
+				}
+			}
+		})
+	}
+	defer transfers.Wait()
+	defer isReady.Store(true)
+	m.restartSite(site, os.Kill)
+	m.waitUntilReady(site)
 }
 
 func (m *testMesh) restartSite(site *testSite, signal os.Signal) {
