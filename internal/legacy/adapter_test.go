@@ -153,8 +153,9 @@ func TestBindingWithoutDecisionIsDropped(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	var writer wire.FlowUpdateWriter
 	writer.Reset(wire.FlowUpdate{BootNonce: 1, Sequence: 1})
+	decision := wire.FlowDecision{Reason: mesh.ReasonWithinSLA, HasSecond: true}
 	for kind := range wire.FlowDeny + 1 {
-		writer.AppendRecord(&wire.FlowRecord{Kind: kind, ID: 1, Tuple: wire.FlowTuple{Protocol: 6}, Decision: wire.FlowDecision{Reason: 1, HasSecond: true}})
+		writer.AppendRecord(&wire.FlowRecord{Kind: kind, ID: 1, Tuple: wire.FlowTuple{Protocol: 6}, Decision: decision})
 	}
 	f.Add(writer.Bytes())
 	f.Add(wire.AppendFlowAck(nil, wire.FlowAck{BootNonce: 1, Sequence: 1, RefusedRecords: []int{0, 9}, DeniedRecords: []int{1}}))
