@@ -68,6 +68,8 @@ func (e *routeExporters) selectRoutes(now mesh.Time, g *gateway.Gateway) {
 	reachability := e.tracker.Advance(now, g.Config())
 	if isCatchingUp(g) {
 		reachability = &noSiteReachable
+	} else if reachability == nil {
+		return // The routes of the previous process stay, if its device has.
 	}
 	for name, exporter := range *bySegment {
 		segment, exists := g.Config().SegmentByName(name)

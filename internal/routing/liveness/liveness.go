@@ -74,12 +74,13 @@ type Tracker struct {
 	snapshot       *Snapshot
 }
 
-// NewTracker returns the Tracker of site. No site is reachable until the first has been heard.
+// NewTracker returns the Tracker of site.
 func NewTracker(site mesh.SiteID, network Network) *Tracker {
-	return &Tracker{site: site, network: network, isolatedCount: pingCount + 1, snapshot: new(Snapshot)}
+	return &Tracker{site: site, network: network}
 }
 
 // Advance must be called at every tick. Its result is the same pointer until a site's reachability changes.
+// It is nil until a site has been heard or the first checks have ended, so that a restart need not withdraw anything.
 func (t *Tracker) Advance(now mesh.Time, active *config.Config) *Snapshot {
 	if now < t.nextReviewTime {
 		return t.snapshot
@@ -99,7 +100,10 @@ func (t *Tracker) Advance(now mesh.Time, active *config.Config) *Snapshot {
 			next.silent.Add(site.ID)
 		}
 	}
-	if next.isConnected != t.snapshot.isConnected || !slices.Equal(next.silent, t.snapshot.silent) {
+	if t.snapshot == nil && next.isConnected && t.isolatedCount > 0 {
+		return nil
+	}
+	if t.snapshot == nil || next.isConnected != t.snapshot.isConnected || !slices.Equal(next.silent, t.snapshot.silent) {
 		t.snapshot = next
 	}
 	return t.snapshot

@@ -40,6 +40,9 @@ func (m *trackedMesh) setFailed(site mesh.SiteID, isFailed bool) {
 func (m *trackedMesh) listUnreachable() (sites string) {
 	m.RunFor(gatewaytest.StepDuration)
 	snapshot := m.tracker.Advance(m.Now, m.local.Config())
+	if snapshot == nil {
+		return "unknown"
+	}
 	for site := mesh.SiteID(1); site <= 7; site++ {
 		if !snapshot.IsReachable(site) {
 			sites += string(rune('0' + site))
@@ -76,6 +79,15 @@ func TestReachabilityFollowsFaults(t *testing.T) {
 	m.expectUnreachable("1234567", 6500*time.Millisecond)
 	m.setFailed(8, false)
 	m.expectUnreachable("1", 4*time.Second)
+}
+
+func TestNothingIsKnownUntilASiteAnswersOrTheChecksEnd(t *testing.T) {
+	m := newTrackedMesh(t)
+	m.setFailed(8, true)
+	if actual := m.listUnreachable(); actual != "unknown" {
+		t.Errorf("unreachable sites %q at the start, expected no verdict", actual)
+	}
+	m.expectUnreachable("1234567", 4*time.Second)
 }
 
 // silentNetwork hears only site 1.
