@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -17,7 +18,7 @@ func newRunCommand(*globalOptions) *cobra.Command {
 	var settingsPath string
 	command := &cobra.Command{
 		Use:     "run",
-		Short:   "Run the gateway until SIGINT or SIGTERM; SIGHUP reloads its settings",
+		Short:   "Run the gateway until SIGINT or SIGTERM; SIGHUP reloads its settings, and SIGUSR2 restarts it in place",
 		GroupID: groupSetup,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -34,18 +35,31 @@ func newRunCommand(*globalOptions) *cobra.Command {
 }
 
 func runGateway(command *cobra.Command, settingsPath string) error {
-	reloadSignals := make(chan os.Signal, 1)
+	reloadSignals, restartSignals := make(chan os.Signal, 1), make(chan os.Signal, 1)
+	signal.Notify(restartSignals, syscall.SIGUSR2)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	gatewaySettings, err := settings.Load(settingsPath)
 	if err != nil {
 		return err
 	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	// By default, a write to standard error ends the process once the pipe's reader has exited.
 	signal.Ignore(syscall.SIGPIPE)
-	return daemon.Run(command.Context(), daemon.Options{
+	err = daemon.Run(command.Context(), daemon.Options{
 		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
-		ReloadSignals: reloadSignals,
+		ReloadSignals: reloadSignals, Restart: daemon.Restart{Signals: restartSignals, Program: program},
 	})
+	restart, isRestart := errors.AsType[*daemon.RestartError](err)
+	switch {
+	case !isRestart:
+		return err
+	case command.Context().Err() != nil: // A signal to stop has followed.
+		return nil
+	}
+	return restart.Execute()
 }
 
 // notifySystemd reports readiness by the sd_notify protocol, if systemd asked for it.

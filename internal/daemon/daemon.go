@@ -23,6 +23,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -41,6 +42,7 @@ type Options struct {
 	SettingsPath string
 	// ReloadSignals makes the gateway read that file again. It may be nil.
 	ReloadSignals <-chan os.Signal
+	Restart       Restart
 	LogOutput     io.Writer
 	// OwnsProcess lets the gateway tune the Go runtime, which affects the whole process.
 	OwnsProcess bool
@@ -83,6 +85,8 @@ type daemon struct {
 	delivery atomic.Pointer[kernelroute.Delivery] // nil without a forwarder
 
 	routeInstaller *kernelroute.Installer // nil without a forwarder
+	devices        *forwarder.DeviceSet   // likewise
+	inherited      inheritance
 
 	hugePages hugepage.HeapRange // empty unless Options.OwnsProcess is set
 }
@@ -94,6 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	logger, stopLogger := newLogger(options.LogOutput, &format)
 	defer stopLogger()
 	d := &daemon{settings: options.Settings, live: newLiveSettings(options, logger, &format), logger: logger, problems: readiness.NewTracker(logger)}
+	d.inherited = takeInheritance()
 	defer d.runCleanups()
 
 	if options.OwnsProcess {
@@ -120,6 +125,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, task := range d.tasks {
 		group.Go(func() error { return task(ctx) })
 	}
+	group.Go(func() error { return d.awaitRestart(ctx, options) })
 	group.Go(options.OnStarted)
 	return group.Wait()
 }
@@ -201,7 +207,11 @@ func (d *daemon) createGateway() (err error) {
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
 		return err
 	}
-	d.guardVersion(d.gateway.Config())
+	if d.inherited.hasGuard && d.routeInstaller != nil {
+		d.routeInstaller.SetConfig(d.gateway.Config(), true) // The previous program has guarded that version.
+	} else {
+		d.guardVersion(d.gateway.Config())
+	}
 	d.addLoopTasks()
 	return nil
 }

@@ -26,11 +26,12 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	}
 	d.adoptGuardFile(settingsPath)
 	mtu := cmp.Or(settings.MTU, forwarder.DefaultMTU)
-	device, err := forwarder.OpenDevice(settings.Device, mtu)
+	device, err := forwarder.OpenDevice(settings.Device, mtu, d.inherited.queues)
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", err)
 	}
-	devices := forwarder.NewDeviceSet(device)
+	devices := forwarder.NewDeviceSet(device, d.inherited.queues)
+	d.devices = devices
 	observePeer, err := d.startRouteInstaller(devices.Repair)
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", errors.Join(err, device.Close()))

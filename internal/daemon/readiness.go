@@ -41,8 +41,10 @@ func (d *daemon) monitorReadiness() error {
 	m := &readinessMonitor{daemon: d, hostChecks: make(chan uplinkInterfaces, 1), diskStall: readiness.NewTracker(d.logger)}
 	m.checkCore(clock.Read(), d.gateway)
 	m.checkHost(<-m.hostChecks)
+	hadDelivery := d.delivery.Load() != nil // After a restart in place, the installer's first pass comes later.
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
-		if now >= m.nextCheckTime {
+		if hasDelivery := d.delivery.Load() != nil; now >= m.nextCheckTime || hasDelivery != hadDelivery {
+			hadDelivery = hasDelivery
 			m.checkCore(now, g)
 		}
 	})

@@ -23,9 +23,12 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerO
 		return nil, err
 	}
 	d.addCleanup(installer.Close)
-	installer.GuardVersion(d.genesis)
-	d.logMigratedLANs(installer)
+	if !d.inherited.hasGuard {
+		installer.GuardVersion(d.genesis)
+		d.logMigratedLANs(installer)
+	}
 	d.addTask(func(ctx context.Context) error {
+		d.inherited.waitForFilter()
 		installer.Run(ctx)
 		return nil
 	})

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"syscall"
 
 	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -28,7 +30,8 @@ type Table struct {
 	generation uint32
 	monitor    monitor
 
-	lockConn   *nftables.Conn // owns lockedTable; nil before the first call of Lock
+	lockConn   *nftables.Conn  // owns lockedTable; nil before the first call of Lock
+	lockFile   syscall.RawConn // the socket of lockConn
 	lockedSpec *Spec
 }
 
@@ -92,7 +95,10 @@ func (t *Table) Lock(spec Spec) (err error) {
 		return nil
 	}
 	if t.lockConn == nil {
-		t.lockConn, err = nftables.New(nftables.AsLasting())
+		t.lockConn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(conn *netlink.Conn) (err error) {
+			t.lockFile, err = conn.SyscallConn()
+			return err
+		}))
 	}
 	if err == nil {
 		replaceTable(t.lockConn, lockedTable, spec)
@@ -103,6 +109,16 @@ func (t *Table) Lock(spec Spec) (err error) {
 	}
 	t.lockedSpec = &spec
 	return nil
+}
+
+// ListLockFiles returns the socket that owns the table of Lock, if there is one. The table lasts while any copy of it is open.
+func (t *Table) ListLockFiles() []syscall.RawConn {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.lockConn == nil {
+		return nil
+	}
+	return []syscall.RawConn{t.lockFile}
 }
 
 // Unlock deletes the table of Lock.

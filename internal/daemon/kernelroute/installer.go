@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -137,6 +138,9 @@ func (i *Installer) Close() {
 	i.learned.Conn.Close()
 	i.filter.Unlock()
 }
+
+// ListFilterFiles calls kernelfilter.Table.ListLockFiles.
+func (i *Installer) ListFilterFiles() []syscall.RawConn { return i.filter.ListLockFiles() }
 
 // SetOptions replaces the options, of which Site, DeviceName and GuardFile must stay the same. It returns once
 // the guard follows them, or a pass has reported why not. It is safe for concurrent use.

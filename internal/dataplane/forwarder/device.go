@@ -127,9 +127,13 @@ func (i *tunInterface) Close() (err error) {
 }
 
 // createInterface leaves the offloads off until the first write if isLazy, which suits the many devices of the segments.
-func createInterface(name string, mtu, queueCount int, isLazy bool) (*tunInterface, error) {
+// It continues with the inherited queues of the interface, if there are any.
+func createInterface(name string, mtu, queueCount int, isLazy bool, inherited []int) (*tunInterface, error) {
 	created := new(tunInterface)
-	err := created.addQueue(name, unix.IFF_TUN_EXCL)
+	err := created.adoptQueues(inherited)
+	if len(inherited) == 0 {
+		err = created.addQueue(name, unix.IFF_TUN_EXCL)
+	}
 	switch {
 	case errors.Is(err, os.ErrPermission):
 		return nil, fmt.Errorf("create TUN device %q, which requires CAP_NET_ADMIN: %w", name, err)

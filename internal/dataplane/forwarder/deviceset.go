@@ -10,6 +10,7 @@ import (
 // DeviceSet opens the TUN devices of the segments, and repairs them together with that of the default one. It is safe for concurrent use.
 type DeviceSet struct {
 	defaultDevice *TUNDevice
+	inherited     *InheritedQueues
 
 	mutex    sync.Mutex
 	mtu      int
@@ -18,8 +19,8 @@ type DeviceSet struct {
 }
 
 // NewDeviceSet returns a DeviceSet whose devices have the MTU of defaultDevice.
-func NewDeviceSet(defaultDevice *TUNDevice) *DeviceSet {
-	return &DeviceSet{defaultDevice: defaultDevice, mtu: defaultDevice.mtu, segments: make(map[mesh.SegmentID]*TUNDevice)}
+func NewDeviceSet(defaultDevice *TUNDevice, inherited *InheritedQueues) *DeviceSet {
+	return &DeviceSet{defaultDevice: defaultDevice, inherited: inherited, mtu: defaultDevice.mtu, segments: make(map[mesh.SegmentID]*TUNDevice)}
 }
 
 // OpenSegmentDevice is the value of Options.OpenSegmentDevice.
@@ -27,7 +28,7 @@ func (s *DeviceSet) OpenSegmentDevice(segment mesh.SegmentID) (Device, error) {
 	s.mutex.Lock()
 	mtu := s.mtu
 	s.mutex.Unlock()
-	device, err := openDevice(mesh.GetSegmentDeviceName(segment), mtu, true)
+	device, err := openDevice(mesh.GetSegmentDeviceName(segment), mtu, true, s.inherited)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.openErr = err; err != nil {

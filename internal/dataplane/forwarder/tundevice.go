@@ -33,10 +33,12 @@ type tunQueue struct {
 }
 
 // OpenDevice creates a TUN device with segmentation offloads and a queue for each core, and brings it up.
-func OpenDevice(name string, mtu int) (*TUNDevice, error) { return openDevice(name, mtu, false) }
+func OpenDevice(name string, mtu int, inherited *InheritedQueues) (*TUNDevice, error) {
+	return openDevice(name, mtu, false, inherited)
+}
 
-func openDevice(name string, mtu int, isLazy bool) (*TUNDevice, error) {
-	created, err := createInterface(name, mtu, min(runtime.GOMAXPROCS(0), maxQueueCount), isLazy)
+func openDevice(name string, mtu int, isLazy bool, inherited *InheritedQueues) (*TUNDevice, error) {
+	created, err := createInterface(name, mtu, min(runtime.GOMAXPROCS(0), maxQueueCount), isLazy, inherited.take(name))
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
 		return nil
 	}
 	_ = failed.Close() // fails if Repair has closed it
-	created, err := createInterface(d.name, d.mtu, len(failed.queues), d.isLazy)
+	created, err := createInterface(d.name, d.mtu, len(failed.queues), d.isLazy, nil)
 	if err == nil {
 		d.current.Store(created)
 	}

@@ -59,7 +59,10 @@ func startPeerHub(b *testing.B) *peerHub {
 	h, n, codec := new(peerHub), newNamespace(b), datapath.NewCodec(hubSite)
 	var device *forwarder.TUNDevice
 	var sockets, peerSockets []*udp.Socket
-	n.runInside(func() (err error) { device, err = forwarder.OpenDevice("pathmesh0", forwarder.DefaultMTU); return err })
+	n.runInside(func() (err error) {
+		device, err = forwarder.OpenDevice("pathmesh0", forwarder.DefaultMTU, nil)
+		return err
+	})
 	options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 16 << 20}
 	queues := make([]udp.Queue, len(device.Queues()))
 	for index := range queues {

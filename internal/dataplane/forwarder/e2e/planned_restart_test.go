@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
+)
+
+// restartInPlace returns once the site's log has one more line with expected.
+func (m *testMesh) restartInPlace(site *testSite, expected string) {
+	m.tb.Helper()
+	count := strings.Count(site.daemon.readOutput(), expected)
+	if err := site.daemon.command.Process.Signal(syscall.SIGUSR2); err != nil {
+		m.tb.Fatal(err)
+	}
+	waitUntil(m.tb, "the log line "+expected, func() bool { return strings.Count(site.daemon.readOutput(), expected) > count })
+}
+
+func (s *testSite) countDescriptors() int {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", s.daemon.command.Process.Pid))
+	return len(entries)
+}
+
+func TestRestartInPlaceKeepsTheDeviceTheGuardAndConnections(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	m := startMesh(t)
+	feeds := startFeeds(m.client.host, m.server.host, serverIPv4)
+	m.client.gateway.runScript("ip link set pathmesh0 alias original")
+	m.countCleartext()
+	descriptorCount := m.client.countDescriptors()
+	for range 3 {
+		expectProgress(t, feeds)
+		m.restartInPlace(m.client, "gateway started")
+		m.waitUntilReady(m.client)
+	}
+	expectProgress(t, feeds)
+	m.checkNoCleartext("after the restarts")
+	if !m.client.gateway.tryScript("ip link show pathmesh0 | grep -q 'alias original'") {
+		t.Error("the device was created again, expected the original one")
+	}
+	// The counts include connections to the API, which come and go. One restart that leaked would add a descriptor for each queue.
+	waitUntil(t, "the restarts have left no descriptors", func() bool { return m.client.countDescriptors() <= descriptorCount+2 })
+
+	m.client.gateway.runScript("echo 'tick_interval: 1h' >> %q", m.writeSettings(m.client))
+	m.restartInPlace(m.client, "gateway not restarted")
+	expectProgress(t, feeds)
+
+	m.client.settings["forwarder"] = "{enabled: false}"
+	m.writeSettings(m.client)
+	m.restartInPlace(m.client, "gateway started")
+	waitUntil(t, "the unused device is deleted", func() bool { return !m.client.gateway.tryScript("ip link show pathmesh0") })
+}
+
+// measureStalls returns a function that reports the longest time between two reads of connection since its last call.
+func measureStalls(connection net.Conn) (takeLongest func() time.Duration) {
+	var longest atomic.Int64
+	go func() {
+		for buffer, readTime := make([]byte, 1<<16), time.Now(); ; readTime = time.Now() {
+			if _, err := connection.Read(buffer); err != nil {
+				return
+			}
+			longest.Store(max(longest.Load(), int64(time.Since(readTime))))
+		}
+	}()
+	return func() time.Duration { return time.Duration(longest.Swap(0)) }
+}
+
+func writePeriodically(connection net.Conn, size int, interval time.Duration) {
+	for range time.Tick(interval) {
+		if _, err := connection.Write(make([]byte, size)); isClosedError(err) {
+			return
+		}
+	}
+}
+
+// BenchmarkPlannedRestart measures the longest stall of a call's echo, which has a packet every 2 ms, and of a download of 20 Mbit/s.
+func BenchmarkPlannedRestart(b *testing.B) {
+	const downloadPort = 5300
+	m := startMesh(b)
+	var listener net.Listener
+	var call, download net.Conn
+	m.server.host.runInside(func() (err error) { listener, err = net.Listen("tcp", fmt.Sprint(":", downloadPort)); return err })
+	m.client.host.runInside(func() (err error) { call, err = net.Dial("udp", fmt.Sprint(serverIPv4, ":", voicePort)); return err })
+	m.client.host.runInside(func() (err error) { download, err = net.Dial("tcp", fmt.Sprint(serverIPv4, ":", downloadPort)); return err })
+	source, err := listener.Accept()
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _, _, _, _ = listener.Close(), call.Close(), download.Close(), source.Close() })
+	m.server.host.serveEcho(voicePort)
+	go writePeriodically(call, 160, 2*time.Millisecond)
+	go writePeriodically(source, 5000, 2*time.Millisecond)
+	takeCallStall, takeDownloadStall := measureStalls(call), measureStalls(download)
+	stallsByUnit := map[string][]float64{}
+	for b.Loop() {
+		for name, restart := range map[string]func(){
+			"in-place": func() { m.restartInPlace(m.client, "gateway started") },
+			"stop-start": func() {
+				_ = m.client.daemon.stopWithSignal(syscall.SIGTERM)
+				m.startDaemon(m.client)
+			},
+		} {
+			_, _ = takeCallStall(), takeDownloadStall()
+			restart()
+			time.Sleep(2 * time.Second)
+			for unit, stall := range map[string]time.Duration{"-call-ms": takeCallStall(), "-download-ms": takeDownloadStall()} {
+				stallsByUnit[name+unit] = append(stallsByUnit[name+unit], float64(stall.Milliseconds()))
+			}
+		}
+	}
+	for unit, stalls := range stallsByUnit {
+		reportMedian(b, stalls, unit)
+	}
+}
