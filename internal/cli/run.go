@@ -52,14 +52,15 @@ func runGateway(command *cobra.Command, settingsPath string) error {
 		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
 		ReloadSignals: reloadSignals, Restart: daemon.Restart{Signals: restartSignals, Program: program},
 	})
-	restart, isRestart := errors.AsType[*daemon.RestartError](err)
-	switch {
-	case !isRestart:
-		return err
-	case command.Context().Err() != nil: // A signal to stop has followed.
-		return nil
+	if restart, isRestart := errors.AsType[*daemon.RestartError](err); isRestart {
+		select {
+		case <-command.Context().Done(): // A signal to stop has followed.
+			return nil
+		default:
+			return restart.Execute()
+		}
 	}
-	return restart.Execute()
+	return err
 }
 
 // notifySystemd reports readiness by the sd_notify protocol, if systemd asked for it.

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -112,16 +111,14 @@ func checkProgram(ctx context.Context, program, settingsPath string) error {
 
 // duplicateDescriptors keeps the files whose closing would make the kernel delete a device or a table, and wait for that.
 func (d *daemon) duplicateDescriptors() (descriptors []int) {
-	var files []syscall.RawConn
-	if d.devices != nil {
-		files = append(d.devices.ListQueueFiles(), d.routeInstaller.ListFilterFiles()...)
+	duplicate := func(descriptor uintptr) { // The next program creates what it lacks.
+		if copied, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, unix.Stderr+1); err == nil {
+			descriptors = append(descriptors, copied)
+		}
 	}
-	for _, file := range files {
-		_ = file.Control(func(descriptor uintptr) { // It fails for a closed file. The next program creates what it lacks.
-			if duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, unix.Stderr+1); err == nil {
-				descriptors = append(descriptors, duplicate)
-			}
-		})
+	if d.devices != nil {
+		d.devices.VisitDescriptors(duplicate)
+		d.routeInstaller.VisitLockDescriptor(duplicate)
 	}
 	return descriptors
 }

@@ -111,14 +111,13 @@ func (t *Table) Lock(spec Spec) (err error) {
 	return nil
 }
 
-// ListLockFiles returns the socket that owns the table of Lock, if there is one. The table lasts while any copy of it is open.
-func (t *Table) ListLockFiles() []syscall.RawConn {
+// VisitLockDescriptor calls visit with the socket that owns the table of Lock, if there is one. The table lasts while any copy of that is open.
+func (t *Table) VisitLockDescriptor(visit func(descriptor uintptr)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.lockConn == nil {
-		return nil
+	if t.lockConn != nil {
+		_ = t.lockFile.Control(visit) // It fails only for a closed socket.
 	}
-	return []syscall.RawConn{t.lockFile}
 }
 
 // Unlock deletes the table of Lock.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -139,8 +138,10 @@ func (i *Installer) Close() {
 	i.filter.Unlock()
 }
 
-// ListFilterFiles calls kernelfilter.Table.ListLockFiles.
-func (i *Installer) ListFilterFiles() []syscall.RawConn { return i.filter.ListLockFiles() }
+// VisitLockDescriptor calls kernelfilter.Table.VisitLockDescriptor.
+func (i *Installer) VisitLockDescriptor(visit func(descriptor uintptr)) {
+	i.filter.VisitLockDescriptor(visit)
+}
 
 // SetOptions replaces the options, of which Site, DeviceName and GuardFile must stay the same. It returns once
 // the guard follows them, or a pass has reported why not. It is safe for concurrent use.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,9 +49,13 @@ func (q *InheritedQueues) Close() {
 	clear(q.descriptors)
 }
 
-// adoptQueues takes ownership of descriptors.
+// adoptQueues takes ownership of descriptors. The outputs are among them, because detaching a new one waits for the kernel's RCU.
 func (i *tunInterface) adoptQueues(descriptors []int) (err error) {
 	for _, descriptor := range descriptors {
+		if request := new(unix.Ifreq); unix.IoctlIfreq(descriptor, unix.TUNGETIFF, request) == nil && request.Uint16()&unix.IFF_DETACH_QUEUE != 0 {
+			i.outputs = append(i.outputs, &tunOutput{descriptor: descriptor})
+			continue
+		}
 		queue, queueErr := newFrameReader(descriptor)
 		if err = errors.Join(err, queueErr); queueErr == nil {
 			i.queues = append(i.queues, queue)
@@ -61,14 +64,29 @@ func (i *tunInterface) adoptQueues(descriptors []int) (err error) {
 	return err
 }
 
-// ListQueueFiles returns the queues of all devices, for the next program's InheritedQueues. Those of a closed device are invalid.
-func (s *DeviceSet) ListQueueFiles() (files []syscall.RawConn) {
+// VisitDescriptors calls visit with each open queue of all devices, for the next program's InheritedQueues. It is valid during that call.
+func (s *DeviceSet) VisitDescriptors(visit func(descriptor uintptr)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, device := range append(slices.Collect(maps.Values(s.segments)), s.defaultDevice) {
-		for _, queue := range device.current.Load().queues {
-			files = append(files, queue.rawConn)
+		current := device.current.Load()
+		for _, queue := range current.queues {
+			_ = queue.rawConn.Control(visit) // It fails only for a closed file.
+		}
+		for _, output := range current.outputs {
+			output.visitDescriptor(visit)
 		}
 	}
-	return files
+}
+
+func (o *tunOutput) visitDescriptor(visit func(descriptor uintptr)) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.descriptor >= 0 {
+		visit(uintptr(o.descriptor))
+	} else if o.device != nil {
+		if rawConn, err := o.device.File().SyscallConn(); err == nil {
+			_ = rawConn.Control(visit)
+		}
+	}
 }

@@ -59,6 +59,21 @@ func TestRestartInPlaceKeepsTheDeviceTheGuardAndConnections(t *testing.T) {
 	waitUntil(t, "the unused device is deleted", func() bool { return !m.client.gateway.tryScript("ip link show pathmesh0") })
 }
 
+func TestRestartInPlaceKeepsTheDevicesOfSegments(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	m := newSegmentMesh(t, nil)
+	m.startNameServers()
+	m.startDaemons()
+	m.checkReachability()
+	const listDevices = "ip -o link show type tun | cut -d: -f1,2"
+	m.client.gateway.runScript("%s > %q/devices; test $(wc -l < %[2]q/devices) -gt 1", listDevices, m.client.directory)
+	m.restartInPlace(m.client, "gateway started")
+	time.Sleep(3 * time.Second) // The gateway then closes what it has not adopted.
+	m.checkReachability()
+	m.client.gateway.runScript("%s | diff %q/devices -", listDevices, m.client.directory)
+}
+
 // measureStalls returns a function that reports the longest time between two reads of connection since its last call.
 func measureStalls(connection net.Conn) (takeLongest func() time.Duration) {
 	var longest atomic.Int64
@@ -89,7 +104,10 @@ func BenchmarkPlannedRestart(b *testing.B) {
 	var call, download net.Conn
 	m.server.host.runInside(func() (err error) { listener, err = net.Listen("tcp", fmt.Sprint(":", downloadPort)); return err })
 	m.client.host.runInside(func() (err error) { call, err = net.Dial("udp", fmt.Sprint(serverIPv4, ":", voicePort)); return err })
-	m.client.host.runInside(func() (err error) { download, err = net.Dial("tcp", fmt.Sprint(serverIPv4, ":", downloadPort)); return err })
+	m.client.host.runInside(func() (err error) {
+		download, err = net.Dial("tcp", fmt.Sprint(serverIPv4, ":", downloadPort))
+		return err
+	})
 	source, err := listener.Accept()
 	if err != nil {
 		b.Fatal(err)
