@@ -138,7 +138,8 @@ func TestMetricsCountFlowsAndCoverAlertRules(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectedTexts := append(regexp.MustCompile(`pathmesh_\w+`).FindAllString(string(rules), -1),
+	gatewayRules, _, _ := strings.Cut(string(rules), "name: pathmesh-fleet") // Package web checks that group.
+	expectedTexts := append(regexp.MustCompile(`pathmesh_\w+`).FindAllString(gatewayRules, -1),
 		"pathmesh_owned_flows 1\n", fmt.Sprintf("pathmesh_flow_decisions_total{reason=%q} 1\n", opened.Flow.Decision.Reason))
 	for _, expected := range expectedTexts {
 		if !strings.Contains(metrics, "\n"+expected) && !strings.HasPrefix(expected, "pathmesh_replica_") {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -27,7 +29,10 @@ func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pa
 		carrier.UpCount, carrier.DegradedCount, carrier.SuspectedSymptom, fleet.AnsweredSiteCount = 0, 3, "loss", 4
 		fleet.Faults = []*pathmeshv1.SuspectedFault{{Summary: "Carrier isp in region west"}}
 		fleet.Policies = []*pathmeshv1.PolicySummary{{Policy: markupName, FlowCount: 9, OutOfSlaFlowCount: 2}}
-		fleet.UnhealthySites = []*pathmeshv1.UnhealthySite{{Site: "west-1", Summary: "isp down"}, {Site: "west-2", Summary: "isp degraded"}}
+		fleet.UnhealthySites = []*pathmeshv1.UnhealthySite{
+			{Site: "west-1", Summary: "isp down"}, {Site: "west-2", Summary: "isp degraded"},
+		}
+		fleet.UnhealthySites[0].NotReadyCauses = f.status.NotReadyCauses
 		fleet.UnansweredSites = []*pathmeshv1.UnansweredSite{{Site: "west-4", Region: "west"}}
 		fleet.MeteredSites = []*pathmeshv1.MeteredSite{{Site: "west-1", FlowRateBps: 1e6}, {Site: "west-2", FlowRateBps: 5e5}}
 	}
@@ -72,7 +77,7 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 
 func TestFleetMetricsDescribeEverySite(t *testing.T) {
 	source := newFakeSource()
-	source.status.Uplinks[0].State = "down"
+	source.status.Uplinks[0].State, source.status.NotReadyCauses = "down", []string{"disk"}
 	scrape := func() (int, string) {
 		recorder := httptest.NewRecorder()
 		newLoopbackHandler(source).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost/metrics/fleet", nil))
@@ -86,6 +91,15 @@ func TestFleetMetricsDescribeEverySite(t *testing.T) {
 	} {
 		if !strings.Contains(text, line+"\n") {
 			t.Errorf("the metrics lack %s:\n%s", line, text)
+		}
+	}
+	rules, err := os.ReadFile("../../../packaging/alerts.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range regexp.MustCompile(`pathmesh_fleet_\w+`).FindAllString(string(rules), -1) {
+		if !strings.Contains(text, "\n"+name+"{") {
+			t.Errorf("the metrics lack %s, which an alert rule uses", name)
 		}
 	}
 	source.err = errors.New("a hub refused")
