@@ -100,6 +100,9 @@ func (i *tunInterface) Write(buffers [][]byte, offset int) (int, error) {
 func (i *tunInterface) WriteFrame(frame []byte) error {
 	output := i.lockOutput()
 	defer output.mutex.Unlock()
+	if err := output.openDevice(); err != nil {
+		return err
+	}
 	_, err := output.device.File().Write(frame)
 	return err
 }

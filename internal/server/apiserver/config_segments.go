@@ -21,13 +21,18 @@ func (s *configService) checkSegmentSupport(ctx context.Context, current, next *
 	if err != nil {
 		return err
 	}
+	return survey.checkSegmentLevels(sites)
+}
+
+// checkSegmentLevels accepts a site whose level is unknown, because a segment must not wait for a site that is down. It modifies sites.
+func (s siteSurvey) checkSegmentLevels(sites []mesh.SiteID) error {
 	sites = slices.DeleteFunc(sites, func(site mesh.SiteID) bool {
-		level := survey.states[site].MaxFeatureLevel
+		level := s.states[site].MaxFeatureLevel
 		return level == 0 || level >= config.LevelSegments
 	})
 	if len(sites) > 0 {
 		return fmt.Errorf("a segment needs feature level %d at each of its sites; upgrade these first: %.1024s",
-			config.LevelSegments, strings.Join(next.ListSiteNames(sites), ", "))
+			config.LevelSegments, strings.Join(s.current.ListSiteNames(sites), ", "))
 	}
 	return nil
 }
