@@ -218,6 +218,28 @@ func TestSplitReachesAGatewayThatHasNotSeenTheConnectionSinceItsReboot(t *testin
 	m.server.expectDelivery(m.client, tcpTuple.Reverse(), flagACK)
 }
 
+func TestRestartKeepsTheInitiatorsOfAFullTable(t *testing.T) {
+	m := newTestMesh(t, 1)
+	m.applyEdit(denyServer)
+	var tuples []policy.FiveTuple
+	for number := range testCapacity {
+		tuple := newNumberedTuple(byte(10+number%240), number)
+		m.client.openFlow(m.server, tuple)
+		tuples = append(tuples, tuple)
+	}
+	tuples = slices.DeleteFunc(tuples, func(tuple policy.FiveTuple) bool { // A crowded table has ended some idle ones.
+		key := NewKey(0, tuple)
+		return !m.client.connections.visitConnection(&key, func(*shard, *connection) {})
+	})
+	if len(tuples) < testCapacity*3/4 {
+		t.Fatalf("the table has %d connections, expected nearly its capacity of %d", len(tuples), testCapacity)
+	}
+	m.restart(false, m.client, m.server)
+	for _, tuple := range tuples {
+		m.server.expectDelivery(m.client, tuple.Reverse(), flagACK)
+	}
+}
+
 func TestTornSlotCountsAsLostState(t *testing.T) {
 	m := newTestMesh(t, 1)
 	m.client.openFlow(m.server, udpTuple)

@@ -233,6 +233,22 @@ func TestGatewayThatTakesOverAFlowKeepsItsPolicyAndInitiator(t *testing.T) {
 	}
 }
 
+func TestGatewayThatTakesOverAFlowKeepsAPolicyThatNoLongerMatches(t *testing.T) {
+	m, tuple := newTestMesh(t), ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:8583", "172.16.0.2:1000")
+	backup := m.openFromService(tuple)
+	m.applyEdit("create policy branches action=deny match.src_prefixes=10.0.3.0/24")
+	m.client.departedSite = 1
+	m.applyEdit("update policy payment match.dst_ports=[1]")
+	m.advanceTime(time.Second)
+	m.client.expectDenial(backup, newPacket(tuple, 0))
+	backup.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+	m.advanceTime(time.Second)
+	m.client.transferPackets(backup, newPacket(tuple, 0))
+	if name := backup.getPolicyName(tuple.Reverse()); name != "payment" {
+		t.Errorf("the flow has the policy %s, expected payment", name)
+	}
+}
+
 func TestFlowKeepsItsInitiatorAndPolicyWhenAnEditMovesItsDestination(t *testing.T) {
 	m, tuple := newTestMesh(t), replacePort(udpTuple, paymentPort)
 	m.client.openConnection(m.server, tuple)
