@@ -11,7 +11,7 @@ import (
 
 func TestFirstWriteToASegmentsDeviceMayBeAFrame(t *testing.T) {
 	netnstest.EnterNamespace(t)
-	device, err := NewDeviceSet(&TUNDevice{mtu: DefaultMTU}).OpenSegmentDevice(1)
+	device, err := NewDeviceSet(&TUNDevice{mtu: DefaultMTU}, nil).OpenSegmentDevice(1)
 	if err != nil {
 		t.Skipf("this test requires /dev/net/tun: %v", err)
 	}
