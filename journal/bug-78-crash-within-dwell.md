@@ -41,4 +41,4 @@ The second release presumed the move, which was bug 68. `TestLostDiskDoesNotUndo
 `TestRestartWaitsForTheSiteOfTheNewestTuple` was an expected failure before the third. `TestLostDiskKeepsUDPTupleAtItsSilentSite` is the expected failure.
 
 **With [path groups](path-groups.md),** the summary is gone, and every tuple waits for a silent site in the 35 s after a reboot. The wait counts from that site's last answer, less 200 ms, which keeps `availability` for the default `failover_delay`.
-A move that a reboot undoes is now within the contract. What stays open is a longer `failover_delay` with a former site that still holds the flow: `TestRebootKeepsATupleAtASiteThatIsSilentForLessThanALongFailoverDelay`.
+A move that a reboot undoes is now within the contract. What stays open is a longer `failover_delay`. Waiting all of it held a new tuple for 11.7 s in a regression script, so the wait ends after 3 s: `TestRebootKeepsATupleAtASiteThatIsSilentForLessThanALongFailoverDelay`.

@@ -37,5 +37,5 @@ Seeds 2701 and 2704 on 7ac9841, and 2705 with both fixes, were valid. They added
 
 | Kind | Count | Verdict | Reason |
 |---|---|---|---|
-| A flow returns on another path | 1 | Checker | It had the reason `lower_cost`, which fits an offer that the crash interrupted. A restart [completes that](../docs/design/flows.md#crashes) |
+| A flow returns on another path | 1 | Checker | It had the reason `lower_cost`, which fits an offer that the crash interrupted. A restart completes that |
 | Service affinity and dwell time, at a restoration | 17 and 7 | Checker | The owner and the flow's site both lost their disks, so by the contract the flow is new again. A former site that had missed the close returned it, and it was restored there, in five cases at a removed site. The owner cannot tell that from a flow that never left |

@@ -90,7 +90,8 @@ func (f *fixture) applyEdit(operation string) {
 	replica := f.Nodes[2]
 	version := replica.Config().Version
 	edit, err := replica.Config().SignEdit(configtest.OperatorKey(), config.Edit{
-		ID: config.EditID(fmt.Sprint(version)), Operations: configtest.ParseOperations(f.tb, operation), Allow: []config.Hazard{config.HazardRemovedPrefixes},
+		ID: config.EditID(fmt.Sprint(version)), Operations: configtest.ParseOperations(f.tb, operation),
+		Allow: []config.Hazard{config.HazardRemovedPrefixes},
 	})
 	f.expectNoError(err)
 	var result replication.EditResult

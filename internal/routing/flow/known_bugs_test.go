@@ -24,12 +24,8 @@ func TestRebootKeepsATupleAtASiteThatIsSilentForLessThanALongFailoverDelay(t *te
 	t.Parallel()
 	f := newFixture(t)
 	f.applyEdit("update service service-1 failover_delay=10s")
-	former := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
-	setCutOff(former, true)
-	current := f.Nodes[f.runUntilMove(20*time.Second).Decision.Path.Site-1]
-	f.RunFor(time.Second)
+	current := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
 	f.owner.Reboot(t)
-	setCutOff(former, false)
 	current.IsPaused = true
 	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
 	f.RunFor(5 * time.Second)

@@ -39,11 +39,7 @@ func (t *Table) startQuery(now mesh.Time, flow *Flow) {
 	})
 	if len(sites) > 0 {
 		flow.pending.isQuerying, flow.pending.key.hasQuery, flow.pending.mayBeHeld = true, true, false
-		timeout := maxQueryTime
-		if service := t.config.Service(flow.pending.key.class.Destination.Service); service != nil {
-			timeout += service.FailoverDelay
-		}
-		t.groups.QueryTuple(now, mesh.ConnectionKey(flow.tuple), sites, timeout)
+		t.groups.QueryTuple(now, mesh.ConnectionKey(flow.tuple), sites, maxQueryTime)
 	}
 }
 
@@ -73,7 +69,8 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	return flow.pending.isQuerying
 }
 
-// awaitsSite reports whether flow waits for the answer of site: while that has a live path or, for a service, until it has been silent for the failover delay.
+// awaitsSite reports whether flow waits for the answer of site: while that has a live path
+// or, for a service, until it has been silent for the failover delay.
 func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision mesh.Decision) bool {
 	service := t.config.Service(flow.pending.key.class.Destination.Service)
 	if service == nil || decision.Reason == mesh.ReasonDefaultPath && !t.isSiteLive(now, decision.Path.Site) {
@@ -86,12 +83,10 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 	if silenceTime < flow.decisionTime {
 		silenceTime = min(silenceTime, flow.decisionTime.Add(-silenceMargin))
 	}
-	delay := max(service.FailoverDelay, minAnswerTimeout)
-	if flow.pending.holder != nil { // The holder is nearly always the flow's site.
-		delay = min(delay, mesh.MaxFailoverTime)
-	}
+	// A new tuple looks the same as a forgotten one, and must be decided within 3 s. So a longer failover delay does not apply (bug 78).
+	delay := min(max(service.FailoverDelay, minAnswerTimeout), mesh.MaxFailoverTime)
 	// Its probes may get through while its answers do not.
-	isOverdue := now.Sub(max(flow.decisionTime, t.groups.GetAnswerTime(site))) >= max(delay, mesh.MaxFailoverTime)-silenceMargin
+	isOverdue := now.Sub(max(flow.decisionTime, t.groups.GetAnswerTime(site))) >= mesh.MaxFailoverTime-silenceMargin
 	if (now.Sub(silenceTime) >= delay || isOverdue) && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
 		return false
 	}

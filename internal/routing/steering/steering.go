@@ -1,7 +1,7 @@
 // Package steering connects the flow table to the prober and the selector.
 //
-// It describes paths and flows to the selector as values (state.go, group.go), and executes the plans that come back (execute.go, pending_move.go): for
-// new flows (place.go), and for the flows on each path in use (path_in_use.go). It also finds the metered and relayed paths that
+// It describes paths and flows to the selector as values (state.go, group.go), and executes the plans that come back (execute.go, pending_move.go):
+// for new flows (place.go), and for the flows on each path in use (path_in_use.go). It also finds the metered and relayed paths that
 // nothing measures until a plan asks for them (path_search.go, relayed_path.go), and pauses the measurements that find
 // nothing better (measure.go, backoff.go). It holds every timer, and makes no choice between paths.
 //

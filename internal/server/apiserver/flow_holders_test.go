@@ -202,7 +202,8 @@ func TestTupleThatIsOpenedAgainAfterARebootKeepsItsPath(t *testing.T) {
 	if path := answer.Flow.Decision.Path; !proto.Equal(path, opened.Decision.Path) || answer.RequestId != 1 {
 		t.Errorf("answer %v, expected the path %v for request 1", answer, opened.Decision.Path)
 	}
-	if _, err := owner.Client.Flows.SetFlowRate(t.Context(), &pathmeshv1.SetFlowRateRequest{Id: opened.Id}); connect.CodeOf(err) != connect.CodeNotFound {
+	_, err := owner.Client.Flows.SetFlowRate(t.Context(), &pathmeshv1.SetFlowRateRequest{Id: opened.Id})
+	if connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("error %v of a rate report for the former ID, expected not_found", err)
 	}
 }
