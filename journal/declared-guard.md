@@ -79,4 +79,4 @@ for half a second after a start, when the gateway knew only its genesis file, an
 Another found that exceptions could split the address space without bound, that a rollback could restore an exception without a hazard,
 that the retained guard needed an executable `/var`, and that a pending migration forgot the former uplinks. Those are fixed too.
 Reviewing the learned routes then showed that one within a site's own summary took that site's cleartext route. Other sites' permitted ranges are now holes in it.
-Such a site still cannot reach the learned prefix, because the kernel has no route for it to the device.
+That such a site could not reach the learned prefix was [bug 760](bug-760-summary-hides-learned-prefix.md).

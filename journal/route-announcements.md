@@ -37,25 +37,54 @@ that the transport took the pause for a round trip. The random test found it. A 
 
 ## Measurements
 
-`docs/design/routes.md` has those at 3,000 gateways. With 300 gateways and 100,000 routes they were the same but for 9.3 and 69 kbit/s, and 160 ms without relays.
-The benchmark's delay for a withdrawal at a busy site was 70 ms, but it is one sample that happened to meet a batch's end: the bound is 400 ms more.
+`docs/design/routes.md` has those at 3,000 gateways. With 300 gateways, an earlier commit had nearly the same figures as with 3,000.
 Its "branch" is one site, and each delay is the maximum over three withdrawals and all gateways.
 
 `TestPromiseHoldsUnderRandomFaults` passed 100 seeds (`-route-seeds 100`) of splits, kills, restarts, empty disks, loss and reordering.
 
 With real gateways and 100,000 routes, `pathmesh routes ADDRESS` takes 16 ms, the default list 37 ms, and the whole list 1.5 s.
 
+## A withdrawal at a busy site
+
+At 100 changes a second a withdrawal waited up to 400 ms for its batch, against a target of 200 ms at the sites with flows to it. Those marked † were rejected by arithmetic.
+
+| Option | Verdict |
+|---|---|
+| Shorter batches † | Each costs about 220 bytes. Even with delayed acknowledgements and routes as indexes, 10 kbit/s allows one in 130 ms, which leaves no time for the three links |
+| Send every withdrawal to every peer with flows to the site † | 7 kbit/s more at each branch, and 30,000 packets a second from a hub |
+| Branches subscribe to the prefixes that they use † | Traffic for each new prefix, and state at the hub |
+| **A notice in answer to a packet for a withdrawn prefix** | Costs nothing without such packets. It reaches only the forwarder's flows |
+
+| With notices | Without | With |
+|---|--:|--:|
+| Simulated, 3,000 gateways, 30 withdrawals in all phases of a batch: the slowest site | 460 ms | 50 ms |
+| Real packets, no delay: the slowest of ten | 168 ms | 22 ms |
+
+The real test starts each withdrawal a fixed time after a batch, so its first figure is not the worst case.
+
+A notice first seemed to need a timeout, for a route that returns before it is signed. That would have brought a withdrawn route back whenever the relay was slow. The site now signs an unchanged set instead.
+
+## Segments
+
+One signature for all of a site's segments would make every branch receive them all, to verify it. So each segment is signed apart, and a hello lists the segments that its sender needs.
+The receiver states them, because two gateways may have different versions. That also took the segment out of each route: 4 bytes instead of 5, and 7.6 kbit/s instead of 8.4.
+
+## What the lab's checker found
+
+Three random seeds broke its limits at first. In two, links were overloaded, and the checker had judged them with empty queues.
+In seed 930024 a region's trunk passed a probe now and then, but no update. Its branches took their relay for reachable, and a route did not reach a neighbor in the same region for 30 s.
+A link now counts only while it answers, and one fallback is drawn from the region. A first announcement also took three trips on each link instead of one, because an empty database's cursor looked like an unknown one.
+
 ## What stands in the way
 
-- **Misses.** A withdrawal at a site that changes 100 routes a second waits up to 400 ms for its batch, against a target of 200 ms. A batch costs 220 bytes, so the
-  interval cannot halve within 10 kbit/s. Without any relay, a branch has about eight links, and so a multiple of the traffic; that was not measured after the change above.
+- A Flow API client's packets cause no notice, so its withdrawals wait for the batch. Without any relay, a branch has about eight links, and so a multiple of the traffic; that was not measured.
+- A gateway that is idle cannot tell that its relay's updates do not reach it, as long as some probes do.
 - A branch whose relay dies learns nothing until it has noticed, about 1 s, or 2 s more and a handshake if both home relays are dead.
 - The simulation charges no CPU time and has no queues. A relay sends one packet to each of its branches for a change, and 0.5 MB to each that starts with an empty disk.
-  The lab has no `announce` and `withdraw` events and no checker for this promise yet. Its processes share one network namespace, so they need a table each.
-- The gateway reads the whole import table at each change, which is most of the 97 ms with real packets. Applying the notifications would end that.
+  The lab's simulator has both, but was not run with 100,000 routes, and its flows do not go to learned prefixes.
 - The stored routes lag: the copy in the runtime directory by about 0.3 s, and that on disk by 5 s, or by two minutes under constant change of 100,000 routes.
   After a restart or a reboot, a gateway uses that older state until a neighbor answers, and may close a flow that it considers misrouted meanwhile.
-- There is no limit on the routes of all sites together, other than 100,000 for each permitted site.
+- There is no limit on the routes of all sites together, other than 100,000 for each permitted site. A receiver checks that for each segment alone.
 
 ## Independent, model-made review
 
@@ -63,7 +92,6 @@ A reviewer read `announce`, `rib` and the import, but not the hooks in steering,
 
 - Fixed: a learned prefix within a hub's summary took that hub's `cleartext_routes`, and routes in other segments were accepted.
 - Fixed later: [bug 760](bug-760-summary-hides-learned-prefix.md).
-- Open and unmeasured: the core's longest step. A gateway that joins a mesh in which 3,000 sites announce verifies all their signatures in one, about 0.2 s by estimate.
-  A cap on the signed records of an update would bound it. Damping also scans all its penalties at each announcement.
+- Fixed later: a gateway that joined a mesh of 3,000 announcing sites verified all their signatures in one step. An update now has at most 256, and damping scans its penalties only when one is due.
 - Open: four quick losses of a LAN's carrier damp all of a site's routes for 30 to 60 s, even those that no other site has.
 - Open: with `import_table: 254`, each read also lists the guard's own routes.

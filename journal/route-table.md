@@ -47,10 +47,7 @@ version, so a tree of hashes needs a new format. The fourth row rebuilds the tab
 
 ## What stands in the way
 
-- Only the default segment has static routes and packets. `permitted_prefixes` does not name a segment, so `rib.IsPermitted` refuses all others.
-  Their tables passed the property test before that refusal was added.
 - The longest prefix wins even if all its sites are unreachable. BGP would fall back to a shorter one once the session ends. That needs
   reachability in the lookup, and source validation must then agree with it.
-- The forwarder closes a flow whose site has lost the route, at once for 4,096 entries and within its one-second sweep beyond. A Flow API
-  client's flow follows only while several sites have the prefix.
+- A Flow API client's flow follows its route only while several sites have the prefix.
 - A site is not withdrawn from a shared static prefix when its LAN has no route for it. Announcing the prefix has that effect.
