@@ -101,6 +101,7 @@ type Gateway struct {
 	acceptsCopies bool               // the data plane does
 	rateLimiter   mesh.RateLimiter   // the data plane, if it is one
 	standbyCopier mesh.StandbyCopier // likewise
+	isCatchingUp  bool               // so the active policies may permit a standby that newer ones forbid (P2)
 
 	withdrawnServices []mesh.ServiceID
 
@@ -318,4 +319,8 @@ func (g *Gateway) applyState(now mesh.Time, state replication.State) {
 	g.steering.SetEnabled(now, state != replication.StateCatchingUp)
 	g.flows.SetCatchingUp(now, state == replication.StateCatchingUp)
 	g.flows.SetProvisional(state == replication.StateProvisional)
+	if isCatchingUp := state == replication.StateCatchingUp; isCatchingUp != g.isCatchingUp {
+		g.isCatchingUp = isCatchingUp
+		g.applyStandby()
+	}
 }

@@ -20,7 +20,7 @@ func (g *Gateway) applyStandby() {
 	if retainer, isRetainer := copier.(mesh.PacketRetainer); isRetainer {
 		retainer.SetRetention(!g.tuning.DisableStandby)
 	}
-	if g.tuning.DisableStandby {
+	if g.tuning.DisableStandby || g.isCatchingUp {
 		copier = nil
 	}
 	g.shards.SetStandbyCopier(copier)

@@ -9,6 +9,8 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -243,5 +245,31 @@ func TestStandbyOfASilentChooserExpires(t *testing.T) {
 		if len(standbys) > 0 {
 			t.Errorf("path %+v has the standbys %+v, expected none after %v of silence", path, standbys, mesh.MaxMeasurementAge)
 		}
+	}
+}
+
+func TestGatewayThatIsCatchingUpHasNoStandbys(t *testing.T) {
+	var storages []*replaceableStorage
+	f := newStandbyFixture(t, func(options *gateway.Options) {
+		storages = append(storages, &replaceableStorage{store.NewMemory()})
+		options.Storage = storages[len(storages)-1]
+	})
+	f.openStreams([]mesh.SiteID{7}, 100*units.Kbit, "session")
+	for _, hub := range f.Nodes[:5] {
+		failUplinks(hub, mpls, isp, lte)
+	}
+	remote := f.Nodes[6]
+	storages[6].Memory = store.NewMemory()
+	remote.Restart(t)
+	remote.SetAcceptsCopies(true)
+	remote.SetDataPlane(f.planes[6])
+	f.RunFor(5 * time.Second)
+	if state := remote.ConfigPlane().State(); state != replication.StateCatchingUp {
+		t.Fatalf("state %v, expected %v", state, replication.StateCatchingUp)
+	}
+	failUplinks(f.source, mpls)
+	f.RunFor(mesh.MaxFailoverTime)
+	if count := f.planes[6].callCount; count != 0 {
+		t.Errorf("%d changes of standbys under an unconfirmed version, expected none", count)
 	}
 }

@@ -59,10 +59,21 @@ func (c *checker) findStandbyPolicyProblem(flow *flowLog, sender mesh.SiteID, pa
 	switch {
 	case !slices.ContainsFunc(versions, func(version *policy.Policy) bool { return c.isPermitted(flow.Source, path, version) }):
 		return "which its policy does not permit"
-	case isMetered && !slices.ContainsFunc(versions, func(version *policy.Policy) bool { return version.Priority <= policy.LowestInteractivePriority }):
+	case isMetered && c.findHighestPriority(versions[0]) > policy.LowestInteractivePriority:
 		return "which is metered, although the flow is neither critical nor interactive"
 	}
 	return ""
+}
+
+// findHighestPriority returns the least number that flowPolicy or any edit of it states, because a revision's priority does not follow the edits.
+func (c *checker) findHighestPriority(flowPolicy *policy.Policy) int {
+	priority := flowPolicy.Priority
+	for _, event := range c.model.History.Scenario.Events {
+		if edit := event.Edit; edit != nil && edit.Policy.Name == flowPolicy.Name && edit.Policy.Priority != nil {
+			priority = min(priority, *edit.Policy.Priority)
+		}
+	}
+	return priority
 }
 
 // findStandbyAgeProblem accepts a fresh measurement at either end, because either may have chosen the standby for both.

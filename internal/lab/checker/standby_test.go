@@ -18,6 +18,10 @@ func TestStandbyMustBePermitted(t *testing.T) {
 		"forbidden transport":      {record: record("backup", fixture.EastBranch, fixture.ISPPath), expectedDetail: "does not permit"},
 		"forbidden at the far end": {record: record("backup", fixture.DCWest, fixture.ISPPath), expectedDetail: "does not permit"},
 		"metered and ordinary":     {record: record("default", fixture.EastBranch, fixture.LTEPath), expectedDetail: "neither critical nor interactive"},
+		"metered and edited": {
+			events: []string{"{at: 5s, action: edit, via: east-1, policy: {name: default, priority: 3}}"},
+			record: record("default", fixture.EastBranch, fixture.LTEPath),
+		},
 	})
 }
 

@@ -64,6 +64,11 @@ func (s stream) hasEnded() bool { return s.monitor.data != s.data || s.monitor.i
 // A path may have several in one outage. onSuspicion may be nil.
 func (p *Shard) SetSuspicionHandler(onSuspicion func(now mesh.Time, monitor *Monitor, suspicion Suspicion)) {
 	p.onSuspicion = onSuspicion
+	for _, monitor := range p.monitors {
+		if monitor.data != nil && monitor.data.groups[0] == nil {
+			p.joinStreamGroups(monitor)
+		}
+	}
 }
 
 func listStreamGroupKeys(monitor *Monitor) [3]streamGroupKey {

@@ -54,7 +54,8 @@ type Controller struct {
 	copyRates      [mesh.MaxUplinks]units.Rate
 	// uses holds the standbys that a chooser has used within the dwell time (P5).
 	uses       map[mesh.Path]*[mesh.PriorityCount]use
-	expiryTime mesh.Time // of the next use
+	receipts   map[mesh.Path]receipt
+	expiryTime mesh.Time // when expired uses and receipts are next deleted
 	policies   policyIndex
 
 	reviewed []*episode
@@ -81,6 +82,7 @@ type episode struct {
 func New(options Options) *Controller {
 	return &Controller{
 		options: options, episodesByPath: map[mesh.Path]*episode{}, uses: map[mesh.Path]*[mesh.PriorityCount]use{}, policies: policyIndex{},
+		receipts: map[mesh.Path]receipt{},
 	}
 }
 
@@ -159,6 +161,7 @@ func (c *Controller) Tick(now mesh.Time) {
 		maps.DeleteFunc(c.uses, func(_ mesh.Path, uses *[mesh.PriorityCount]use) bool {
 			return !slices.ContainsFunc(uses[:], func(u use) bool { return u.isBinding(now) })
 		})
+		maps.DeleteFunc(c.receipts, func(_ mesh.Path, r receipt) bool { return !r.isCurrent(now) })
 	}
 	if len(c.episodes) == 0 {
 		return

@@ -22,6 +22,17 @@ const (
 	requestPathCount = 2
 )
 
+// receipt records the newest notice about a path. It outlasts the episode, which an older notice on a slower tunnel would start again.
+type receipt struct {
+	sendTime wire.Timestamp
+	time     mesh.Time
+}
+
+// isCurrent is false once no older notice can be in flight. The sender's clock may then have wrapped, or restarted.
+func (r receipt) isCurrent(now mesh.Time) bool {
+	return r.time != 0 && now.Sub(r.time) < mesh.MaxMeasurementAge
+}
+
 // exchange is the notices of one episode.
 type exchange struct {
 	answered, down wire.TunnelSet // see wire.StandbyNotice
@@ -52,6 +63,9 @@ func (c *Controller) HandleNotice(now, arrivalTime mesh.Time, path mesh.Path, me
 		}
 		return
 	}
+	if latest := c.receipts[notice.Path]; latest.isCurrent(now) && notice.SendTime.Sub(latest.sendTime) <= 0 {
+		return
+	}
 	e := c.episodesByPath[notice.Path]
 	if e == nil {
 		monitor := c.options.Probes.MonitorPath(notice.Path)
@@ -59,9 +73,8 @@ func (c *Controller) HandleNotice(now, arrivalTime mesh.Time, path mesh.Path, me
 			return
 		}
 		e = c.startEpisode(now, monitor, probe.Suspicion{SilenceTime: arrivalTime.Add(-notice.Silence)})
-	} else if e.hasReceived && notice.SendTime.Sub(e.received.SendTime) <= 0 {
-		return
 	}
+	c.receipts[notice.Path] = receipt{sendTime: notice.SendTime, time: now}
 	e.received, e.hasReceived, e.hasNewInput, c.hasNewInput = notice, true, true, true
 	e.IsShared, e.isRefused = e.IsShared || notice.IsShared, notice.IsRefusal
 	if !e.isChooser {
