@@ -42,7 +42,7 @@ type Settings struct {
 
 // ForwarderSettings configure the built-in data plane.
 type ForwarderSettings struct {
-	MTU  int        `json:"mtu,omitempty" level:"5"`
+	MTU  *int       `json:"mtu,omitempty" level:"5"`
 	DSCP []DSCPRule `json:"dscp,omitempty" level:"5"`
 }
 
@@ -86,8 +86,8 @@ func (s *Settings) validateKeywords() error {
 }
 
 func (s ForwarderSettings) validate() error {
-	if s.MTU != 0 && (s.MTU < minMTU || s.MTU > maxMTU) {
-		return yamlfile.Errorf("forwarder.mtu", "%d is out of range, expected %d to %d", s.MTU, minMTU, maxMTU)
+	if s.MTU != nil && (*s.MTU < minMTU || *s.MTU > maxMTU) {
+		return yamlfile.Errorf("forwarder.mtu", "%d is out of range, expected %d to %d", *s.MTU, minMTU, maxMTU)
 	}
 	for index, rule := range s.DSCP {
 		if err := rule.validate(); err != nil {

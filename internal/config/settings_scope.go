@@ -231,7 +231,29 @@ func (b *inventoryBuilder) putResolvedSettings(scope SettingsScope, settings Set
 	if settings, err = settings.Normalize(); err != nil {
 		return err
 	}
-	for _, service := range settings.Services {
+	if err := settings.validateForInventory(scope); err != nil {
+		return err
+	}
+	entry := ScopedSettings{scope, fields.Flatten(settings)}
+	if len(entry.Fields) > maxScopeFieldCount {
+		return fmt.Errorf("the scope has %d settings, expected at most %d", len(entry.Fields), maxScopeFieldCount)
+	}
+	b.storeSettings(entry)
+	return nil
+}
+
+// validateForInventory refuses what only a gateway's own file may state. s must be normalized.
+func (s *Settings) validateForInventory(scope SettingsScope) error {
+	switch {
+	case !slices.Contains([]string{"", "debug", "info", "warn", "error"}, s.LogLevel):
+		return yamlfile.Errorf("log_level", "unknown level %.60q, expected debug, info, warn or error", s.LogLevel)
+	case s.Forwarder.MTU != nil && scope != MeshScope:
+		return yamlfile.Errorf("forwarder.mtu", "it must be the same at all sites, so only the scope %s can set it", MeshScope)
+	}
+	if address, err := ParseListenAddress(s.HTTPListen); err == nil && address.Port() == 0 {
+		return yamlfile.Errorf("http_listen", "the port of %v is 0, expected 1 to 65535", address)
+	}
+	for _, service := range s.Services {
 		if service.HealthCheck != "" && !healthCheckPattern.MatchString(service.HealthCheck) {
 			return fmt.Errorf("health_check of service %q is invalid, expected a URL without credentials, "+
 				"such as tcp://10.200.0.5:443 or http://10.200.0.5/healthz", service.Name)
@@ -240,11 +262,6 @@ func (b *inventoryBuilder) putResolvedSettings(scope SettingsScope, settings Set
 			return yamlfile.PrefixPath("services", err)
 		}
 	}
-	entry := ScopedSettings{scope, fields.Flatten(settings)}
-	if len(entry.Fields) > maxScopeFieldCount {
-		return fmt.Errorf("the scope has %d settings, expected at most %d", len(entry.Fields), maxScopeFieldCount)
-	}
-	b.storeSettings(entry)
 	return nil
 }
 

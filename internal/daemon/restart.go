@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 )
 
@@ -49,6 +52,7 @@ func (e *RestartError) Execute() error {
 			numbers = append(numbers, strconv.Itoa(descriptor))
 		}
 	}
+	signal.Ignore(unix.SIGHUP, unix.SIGUSR2) // The next program inherits that, until it has its handlers.
 	environment := append(os.Environ(), descriptorsVariable+"="+strings.Join(numbers, " "))
 	return fmt.Errorf("execute %s: %w", e.program, unix.Exec(e.program, []string{e.program, "run", "--config", e.settingsPath}, environment))
 }
@@ -89,7 +93,7 @@ func (d *daemon) awaitRestart(ctx context.Context, options Options) error {
 			return nil
 		case <-options.Restart.Signals:
 		}
-		if err := checkProgram(ctx, options.Restart.Program, options.SettingsPath); err != nil {
+		if err := cmp.Or(checkProgram(ctx, options.Restart.Program, options.SettingsPath), checkIdentity(options.SettingsPath)); err != nil {
 			d.live.logAlways(slog.LevelError, "gateway not restarted", "error", err)
 			continue
 		}
@@ -107,6 +111,15 @@ func checkProgram(ctx context.Context, program, settingsPath string) error {
 		return fmt.Errorf("%v: %w: %.1000s", check, err, strings.TrimSpace(string(output)))
 	}
 	return nil
+}
+
+// checkIdentity returns the error of a start that the key or the genesis file of the settings file would cause.
+func checkIdentity(settingsPath string) error {
+	next, err := settings.Load(settingsPath)
+	if err != nil {
+		return nil //nolint:nilerr // checkProgram judges the file, which may have fields of a later release.
+	}
+	return (&daemon{settings: next}).loadIdentity()
 }
 
 // duplicateDescriptors keeps the files whose closing would make the kernel delete a device or a table, and wait for that.

@@ -78,6 +78,8 @@ func detectImmediateHazards(previous, next *config.Config) *detector {
 		d.detectSharedEndpoints()
 		d.detectUnreachableEndpoints()
 		d.detectRemovedSites()
+		d.detectChangedRouteTables()
+		d.detectUnknownSettingNames()
 	}
 	d.detectStrandedSites()
 	d.detectTotalDenials()

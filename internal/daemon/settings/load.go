@@ -63,7 +63,10 @@ func Load(path string) (*Settings, error) {
 func (spec *fileSpec) resolve(baseDirectory string) (*Settings, error) {
 	s := &Settings{Strategy: spec.Strategy, Forwarder: spec.Forwarder}
 	s.Forwarder.Device = cmp.Or(spec.Forwarder.Device, DefaultDevice)
-	spec.Settings.Forwarder = config.ForwarderSettings{MTU: spec.Forwarder.MTU, DSCP: spec.Forwarder.DSCP}
+	spec.Settings.Forwarder = config.ForwarderSettings{DSCP: spec.Forwarder.DSCP}
+	if spec.Forwarder.MTU != 0 { // A file of release 0.3 may state 0 for the default.
+		spec.Settings.Forwarder.MTU = &spec.Forwarder.MTU
+	}
 	err := cmp.Or(
 		s.setPaths(spec, baseDirectory),
 		s.setUplinks(spec.Uplinks),

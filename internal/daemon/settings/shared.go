@@ -147,7 +147,9 @@ func (s *Settings) assignShared(stated config.Settings) error {
 	if stated.MeteredCopiesPerDay != nil {
 		s.MeteredCopyBytesPerDay = cmp.Or(int64(*stated.MeteredCopiesPerDay), -1)
 	}
-	s.Forwarder.MTU = cmp.Or(stated.Forwarder.MTU, s.Forwarder.MTU)
+	if stated.Forwarder.MTU != nil {
+		s.Forwarder.MTU = *stated.Forwarder.MTU
+	}
 	if stated.Forwarder.DSCP != nil {
 		s.Forwarder.DSCP = stated.Forwarder.DSCP
 	}

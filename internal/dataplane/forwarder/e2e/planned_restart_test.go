@@ -51,6 +51,11 @@ func TestRestartInPlaceKeepsTheDeviceTheGuardAndConnections(t *testing.T) {
 
 	m.client.gateway.runScript("echo 'tick_interval: 1h' >> %q", m.writeSettings(m.client))
 	m.restartInPlace(m.client, "gateway not restarted")
+	keyFile := m.client.settings["key_file"]
+	m.client.settings["key_file"] = "missing.key"
+	m.writeSettings(m.client)
+	m.restartInPlace(m.client, "gateway not restarted")
+	m.client.settings["key_file"] = keyFile
 	expectProgress(t, feeds)
 
 	m.client.settings["forwarder"] = "{enabled: false}"
