@@ -180,18 +180,27 @@ func hasRemoteRoute(routes *rib.Table, localSite mesh.SiteID, address netip.Addr
 	return hasRoute && !routes.OwnsAddress(localSite, address)
 }
 
-// replaceRouterAddress gives an ICMP error about a known connection the source address of that connection's local host, and reports
-// whether packet is one. A router's address is often outside the site's prefixes, and path MTU discovery needs its errors.
+// replaceRouterAddress gives an ICMP error about a known connection a source address of the site, and reports
+// whether it has. A router's address is often outside the site's prefixes, and path MTU discovery needs its errors.
 func (w *egress) replaceRouterAddress(header *ippacket.Header, packet []byte) bool {
 	quoted, isError := header.ParseQuotedTuple(packet)
 	if !isError || !w.routes.OwnsAddress(w.options.Site, quoted.Destination.Addr()) {
 		return false
 	}
-	_, isKnown := w.Connections().FindConnection(conntrack.NewKey(w.lan.segment, quoted.Reverse()))
-	if isKnown {
-		header.ReplaceErrorSource(packet, quoted.Destination.Addr())
+	if _, isKnown := w.Connections().FindConnection(conntrack.NewKey(w.lan.segment, quoted.Reverse())); !isKnown {
+		return false
 	}
-	return isKnown
+	source := quoted.Destination.Addr()
+	if header.IsTimeExceeded(packet) {
+		// A trace would end at a hop with the host's address. The first address of its prefix is no host's.
+		prefix, _ := w.routes.FindRoute(source)
+		if prefix.Addr() == source || !prefix.Addr().IsGlobalUnicast() || !w.routes.OwnsAddress(w.options.Site, prefix.Addr()) {
+			return false
+		}
+		source = prefix.Addr()
+	}
+	header.ReplaceErrorSource(packet, source)
+	return true
 }
 
 func (w *egress) selectBacklog(priority uint8) *backlog {

@@ -40,6 +40,14 @@ func isICMPError(protocol policy.Protocol, messageType byte) bool {
 	return protocol == policy.ProtocolICMPv6 && type6 < ipv6.ICMPTypeEchoRequest
 }
 
+// IsTimeExceeded reports whether packet, an ICMP error that h describes, answers a hop limit that ran out.
+func (h *Header) IsTimeExceeded(packet []byte) bool {
+	if h.Tuple.Protocol == policy.ProtocolICMP {
+		return ipv4.ICMPType(packet[h.payloadOffset]) == ipv4.ICMPTypeTimeExceeded
+	}
+	return ipv6.ICMPType(packet[h.payloadOffset]) == ipv6.ICMPTypeTimeExceeded
+}
+
 // ParseQuotedTuple returns the tuple of the packet that an ICMP error reports on. h must describe packet.
 func (h *Header) ParseQuotedTuple(packet []byte) (tuple policy.FiveTuple, ok bool) {
 	var quoted Header
