@@ -14,7 +14,7 @@ import (
 
 // A standby is down once a few requests have timed out. It takes loss of at least minDownLoss, or a rise in delay of minDownDelay, to cause that.
 const (
-	minDownLoss  = 0.01
+	minDownLoss  = 0.05
 	minDownDelay = 100 * time.Millisecond
 )
 
@@ -84,10 +84,10 @@ func (c *checker) findStandbyAgeProblem(source mesh.SiteID, path mesh.Path, wind
 	return c.findDeliveryProblem(source, path, window, mesh.MaxMeasurementAge)
 }
 
-// mayHaveBeenDown reports whether the standby of period was impaired, or a gateway at
-// its ends could not answer, at some time from the start of period until endTime.
+// mayHaveBeenDown reports whether the standby of period was impaired, or a gateway at its ends could not answer,
+// at some time from the start of period until endTime. As for a move, the verdict may follow the fault by failureLookback.
 func (c *checker) mayHaveBeenDown(source mesh.SiteID, period groundtruth.StandbyPeriod, endTime time.Duration) bool {
-	interval := history.NewClosedInterval(period.Start, endTime)
+	interval := history.NewClosedInterval(min(period.Start, endTime-failureLookback), endTime)
 	for _, site := range []mesh.SiteID{source, period.Path.Site} {
 		for state := range c.model.ListProcessStates(site, interval) {
 			if state != history.ProcessRunning {

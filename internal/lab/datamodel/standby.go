@@ -12,6 +12,9 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
+// maxRetainedRate is what one goroutine of the real forwarder retains for a resend. A modelled site that sends more resends nothing.
+const maxRetainedRate = 55 * units.Mbit
+
 // SetStandbys makes the site obey mesh.StandbyCopier.SetStandbys. gatewayTime is the reading of the gateway's clock at now.
 // It returns the load of the packets that are sent again, which the caller adds to the links.
 func (p *Plane) SetStandbys(now time.Duration, gatewayTime mesh.Time, path mesh.Path, standbys []mesh.Standby) (load []underlay.LinkBytes) {
@@ -24,7 +27,7 @@ func (p *Plane) SetStandbys(now time.Duration, gatewayTime mesh.Time, path mesh.
 			continue
 		}
 		var resendDuration time.Duration
-		if standby.ResendTime != 0 {
+		if standby.ResendTime != 0 && p.flowRate <= maxRetainedRate {
 			resendDuration = max(min(gatewayTime.Sub(standby.ResendTime), mesh.MaxResendDuration, now-flow.pathTime), 0)
 			byteCount := int64(float64(flow.Rate) / 8 * resendDuration.Seconds())
 			for _, link := range p.options.Environment.Network.AppendPathLinks(nil, p.options.Site, standby.Path) {

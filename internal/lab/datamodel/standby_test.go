@@ -32,6 +32,17 @@ func TestStandbyCarriesCopiesOfTheListedPolicies(t *testing.T) {
 	}
 }
 
+func TestSiteBeyondTheRetainedRateResendsNothing(t *testing.T) {
+	f := newFixture(t)
+	f.bindFlow(east, privatePath, maxRetainedRate+voiceRate, false)
+	f.advance(time.Second)
+	standby := mesh.Standby{Path: relayedPath, Policies: []uint32{0}, ResendTime: mesh.Time(f.now - 100*time.Millisecond)}
+	load := f.planes[east].SetStandbys(f.now, mesh.Time(f.now), privatePath, []mesh.Standby{standby})
+	if len(load) != 0 || len(f.standbyChanges) != 1 || f.standbyChanges[0].ResendDuration != 0 {
+		t.Errorf("resent bytes %v and changes %+v, expected copies without a resend", load, f.standbyChanges)
+	}
+}
+
 func TestStandbyEndsWithItsCause(t *testing.T) {
 	for name, end := range map[string]func(*fixture){
 		"withdrawal": func(f *fixture) { f.planes[east].SetStandbys(f.now, mesh.Time(f.now), privatePath, nil) },
