@@ -6,7 +6,7 @@ Trials with real packets showed four faults of release 0.3. Selection compared a
 
 | Situation | Release 0.3 | Now |
 |---|---|---|
-| Lines of 30 and 12 Mbit/s; the first is throttled to 1 under a transfer | 0.9 Mbit/s, also for a new transfer | 10.4 to 10.9, and 6.9 to 9.3 for a new one |
+| Lines of 30 and 12 Mbit/s; the first is throttled to 1 under a transfer | 0.9 Mbit/s, also for a new transfer | About 10.5 after 5 to 10 s, **but 0.9 again for the second 30 s**, and then 10.5. A new transfer has 10.3 to 10.7 |
 | Eight transfers on two lines of 10 | 8.7, all on one line | 15.4 to 16.2 in the first 20 s, then 17.5 to 18.1 |
 | Eight downloads on lines of 20 and 1 | 1.2 to 1.4 in two of six runs | 17.9 |
 | A line of 20 holds all packets for 1 s in every 10 | Under 12 after 9 of 24 stalls, down to 1.6 | 16.8 to 17.1 after all 8 |
@@ -14,21 +14,22 @@ Trials with real packets showed four faults of release 0.3. Selection compared a
 | The wired line fails for 8 s in every 45 | The default flow paused 2.8 s in 7 of 8 later outages | Of four outages, only the first and the third paused it |
 | A NAT with a full table, and an outage of 14 s | Resumed after 7.7 to 9.7 s | After 2.9 s |
 
+The first row misses its target of 6 Mbit/s from 45 to 60 s after the throttling, because the one return falls into that time.
 The new figures are one run each: seven or eight gateways in network namespaces, with several such meshes on five cores of a virtual AMD EPYC.
 
 ## Choices
 
-| Question | Chosen | Alternatives, none of which was built |
+| Question | Chosen | Alternatives, built only where stated |
 |---|---|---|
 | What is a path's capacity? | The rate that it delivers while rate control keeps finding a queue | A train of padded probes would also measure an idle line. It needs a new message in both directions, and a token bucket passes a short train at full speed |
-| How does a transfer avoid a line that is bad only under load? | A hold on the group, which names no path. P4 forbids remembering the line | Keeping load on the line costs that load for ever |
-| When does the hold begin? | After an undone move, and after a move that raised the rate | After an undone move alone, a transfer spends the second half minute on the throttled line again |
-| What if the inventory overstates the target? | The move is a trial. Without a gain there is no hold, so the flow returns after 30 s, gains, and is held there | Scaling the target's capacity by the error of the present line would forbid the move from the throttled line |
+| How does a transfer avoid a line that is bad only under load? | A hold on the group. P4 forbids remembering the line | Keeping load on the line costs that load for ever |
+| When does the hold begin? | After an optional move had to be undone: for a fault, or by a return that raised the rate. So a transfer tries a throttled line once more, for 30 s | Built (`064c39dd`): also after any move that raised the rate. The transfer then kept 10.4 to 10.9 Mbit/s throughout. But that remembers a rate beyond P4's 10 s without an undone move, so it was removed |
+| What if the inventory overstates both lines? | Each move is a trial, and the first return that gains is held | Holding any return would hold the flow on the slower line half of the time. Scaling the target's capacity by the error of the present line would forbid the move from the throttled line |
 | How do parallel transfers spread? | One at a time, until no line promises more | Equal shares need more moves and add no rate. The first transfer to move has the second line to itself |
 
 ## What failed
 
-The first hold compared the rate after a move with the peak of the 4 s before it. That peak still had the 27 Mbit/s from before the throttling, so 11 Mbit/s seemed a loss, and the upload returned.
+The hold that followed any gain first compared the rate after a move with the peak of the 4 s before it. That peak still had the 27 Mbit/s from before the throttling, so 11 Mbit/s seemed a loss, and the upload returned.
 Then two runs returned all the same: a lone fast flow splits off its group whenever the count of flows reads 2 by chance, and the new group had no hold.
 
 Without the rule for loss, a download left the lossy line only by the drift to a lower cost, up to 20 s after its dwell time had ended.
@@ -38,7 +39,7 @@ and critical time from 0.55% to 0.46% (simulated, 40 gateways, eight tuning seed
 
 ## What stands in the way
 
-- When a hold ends, a transfer tries the throttled line again for 30 s.
+- A transfer tries the throttled line again for 30 s: once before its hold, and whenever that ends. Only a fresh measurement of the idle line's capacity, by padded probes, would end that.
 - A new transfer starts on the lowest cost, and needs 3 to 5 s to leave a throttled line.
 - A Flow API client declares its rates, so a throttled line looks full only if they reach 60% of its stated capacity. The simulator's flows are such clients, so the suite does not test the rest.
 - After a port trial, only a peer's next probe shows that the former port works, so that case is close to its 3 s.

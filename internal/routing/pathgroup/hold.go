@@ -8,13 +8,13 @@ import (
 )
 
 // A line that flaps, or that is bad only under load, looks good once its evidence has expired (P4). So a group lengthens its own dwell
-// time for optional moves after it had to undo one, and after a move that raised its rate. The hold names no path, and ranks none.
+// time for optional moves after it had to undo one: for a fault, or to regain its rate. The hold ranks no path.
 const (
 	// A hold doubles from minHoldDuration to maxHoldDuration, unless the previous one ended over maxHoldDuration ago.
 	minHoldDuration, maxHoldDuration = 3 * time.Minute, 12 * time.Minute
-	// A move that a fault forces within undoWindow of an optional move undoes it.
+	// Only a move within undoWindow of an optional one undoes it.
 	undoWindow = 2 * time.Minute
-	// A move has raised the rate if that grows by minRateGain within mesh.MaxMeasurementAge.
+	// A return was necessary if the rate grows by minRateGain within mesh.MaxMeasurementAge.
 	minRateGain = 1.25
 	// A hold for a higher rate ends once the rate has fallen by releaseRateDivisor.
 	releaseRateDivisor = 2
@@ -28,7 +28,8 @@ type hold struct {
 
 	moveTime    mesh.Time
 	wasOptional bool
-	formerRate  units.Rate // before the move; 0 if no higher rate can start a hold
+	formerPath  mesh.Path
+	formerRate  units.Rate // before the move; 0 unless that was a return from an optional one
 }
 
 // IsHeld reports whether an owned group makes no optional move at now.
@@ -37,17 +38,16 @@ func (g *Group) IsHeld(now mesh.Time) bool { return now < g.hold.endTime }
 // HasMoved reports whether this process has changed the primary path of an owned group.
 func (g *Group) HasMoved() bool { return g.hold.moveTime != 0 }
 
-// recordMove takes a change of the primary path, and the rate in the review before it.
-func (h *hold) recordMove(now mesh.Time, decision *Decision, rate units.Rate) {
-	isOrdered := decision.Reason == mesh.ReasonPolicyChange || decision.Reason == mesh.ReasonDrain
-	isUndo := h.wasOptional && !decision.IsOptional && !isOrdered && now.Sub(h.moveTime) < undoWindow
-	h.moveTime, h.wasOptional, h.formerRate = now, decision.IsOptional, 0
+// recordMove takes a change of the primary path from formerPath, and the rate in the review before it.
+func (h *hold) recordMove(now mesh.Time, decision *Decision, formerPath mesh.Path, rate units.Rate) {
+	mayUndo, isReturn := h.wasOptional && now.Sub(h.moveTime) < undoWindow, decision.Path == h.formerPath
+	h.moveTime, h.wasOptional, h.formerPath, h.formerRate = now, decision.IsOptional, formerPath, 0
 	switch {
-	case isOrdered:
+	case decision.Reason == mesh.ReasonPolicyChange || decision.Reason == mesh.ReasonDrain:
 		h.endTime = min(h.endTime, now)
-	case isUndo:
+	case mayUndo && !decision.IsOptional:
 		h.start(now, 0)
-	case decision.Reason != mesh.ReasonPathFailed:
+	case mayUndo && isReturn:
 		h.formerRate = rate
 	}
 }

@@ -8,42 +8,66 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-func newMove(reason mesh.Reason) *Decision {
-	return &Decision{Decision: mesh.Decision{Reason: reason}, IsOptional: reason == mesh.ReasonLowerCost}
+// holdFixture is the hold of a group that starts on uplink 0, at a rate of 1 Mbit/s.
+type holdFixture struct {
+	hold
+	now  mesh.Time
+	path mesh.Path
+}
+
+func newHoldFixture() *holdFixture {
+	return &holdFixture{now: mesh.Time(time.Hour), path: mesh.Path{Site: 2}}
+}
+
+func (f *holdFixture) moveAfter(delay time.Duration, uplink mesh.UplinkIndex, reason mesh.Reason) {
+	decision := Decision{IsOptional: reason == mesh.ReasonLowerCost}
+	f.now, decision.Path, decision.Reason = f.now.Add(delay), mesh.Path{Site: 2, Local: uplink}, reason
+	f.recordMove(f.now, &decision, f.path, units.Mbit)
+	f.path = decision.Path
+}
+
+func (f *holdFixture) measureAfter(delay time.Duration, rate units.Rate) {
+	f.now = f.now.Add(delay)
+	f.recordRate(f.now, rate, rate)
 }
 
 func TestEachUndoneMoveDoublesTheHold(t *testing.T) {
-	h, now := hold{}, mesh.Time(time.Hour)
+	f, duration := newHoldFixture(), time.Duration(0)
 	for _, expected := range []time.Duration{3 * time.Minute, 6 * time.Minute, 12 * time.Minute, 12 * time.Minute} {
-		h.recordMove(now, newMove(mesh.ReasonLowerCost), 0)
-		now = now.Add(10 * time.Second)
-		if h.recordMove(now, newMove(mesh.ReasonPathFailed), 0); h.endTime.Sub(now) != expected {
-			t.Errorf("hold of %v, expected %v", h.endTime.Sub(now), expected)
+		f.moveAfter(duration, 1, mesh.ReasonLowerCost)
+		f.moveAfter(10*time.Second, 0, mesh.ReasonPathFailed)
+		if duration = f.endTime.Sub(f.now); duration != expected {
+			t.Errorf("hold of %v, expected %v", duration, expected)
 		}
-		now = h.endTime
 	}
 }
 
-func TestHoldFollowsOnlyAnUndoneMoveOrAHigherRate(t *testing.T) {
-	const start = mesh.Time(time.Hour)
+func TestHoldFollowsOnlyAMoveThatHadToBeUndone(t *testing.T) {
+	moveAndMeasure := func(uplink mesh.UplinkIndex, delay time.Duration, rates ...units.Rate) func(*holdFixture) {
+		return func(f *holdFixture) {
+			f.moveAfter(time.Minute, uplink, mesh.ReasonLowerCost)
+			for _, rate := range rates {
+				f.measureAfter(delay, rate)
+			}
+		}
+	}
 	for name, testCase := range map[string]struct {
-		run      func(h *hold)
+		run      func(*holdFixture) // after an optional move to uplink 1
 		expected bool
 	}{
-		"failure long after the move": {func(h *hold) { h.recordMove(start.Add(undoWindow), newMove(mesh.ReasonPathFailed), 0) }, false},
-		"drain":                       {func(h *hold) { h.recordMove(start.Add(time.Minute), newMove(mesh.ReasonDrain), 0) }, false},
-		"same rate":                   {func(h *hold) { h.recordRate(start.Add(time.Second), units.Mbit, units.Mbit) }, false},
-		"higher rate":                 {func(h *hold) { h.recordRate(start.Add(time.Second), 5*units.Mbit, 5*units.Mbit) }, true},
-		"higher rate, much later":     {func(h *hold) { h.recordRate(start.Add(mesh.MaxMeasurementAge), 5*units.Mbit, 5*units.Mbit) }, false},
-		"higher rate that falls again": {func(h *hold) {
-			h.recordRate(start.Add(time.Second), 5*units.Mbit, 5*units.Mbit)
-			h.recordRate(start.Add(time.Minute), units.Mbit, units.Mbit)
-		}, false},
+		"failure long after the move":   {func(f *holdFixture) { f.moveAfter(undoWindow, 0, mesh.ReasonPathFailed) }, false},
+		"drain":                         {func(f *holdFixture) { f.moveAfter(time.Minute, 0, mesh.ReasonDrain) }, false},
+		"higher rate without a return":  {func(f *holdFixture) { f.measureAfter(time.Second, 5*units.Mbit) }, false},
+		"higher rate on a third path":   {moveAndMeasure(2, time.Second, 5*units.Mbit), false},
+		"return to the same rate":       {moveAndMeasure(0, time.Second, units.Mbit), false},
+		"return to a higher rate":       {moveAndMeasure(0, time.Second, 5*units.Mbit), true},
+		"higher rate long after return": {moveAndMeasure(0, mesh.MaxMeasurementAge, 5*units.Mbit), false},
+		"higher rate that falls again":  {moveAndMeasure(0, time.Second, 5*units.Mbit, units.Mbit), false},
 	} {
-		var h hold
-		h.recordMove(start, newMove(mesh.ReasonLowerCost), units.Mbit)
-		if testCase.run(&h); h.endTime > start.Add(undoWindow) != testCase.expected {
-			t.Errorf("%s: the hold ends after %v, expected one: %t", name, h.endTime.Sub(start), testCase.expected)
+		f := newHoldFixture()
+		f.moveAfter(0, 1, mesh.ReasonLowerCost)
+		if testCase.run(f); f.endTime > f.now != testCase.expected {
+			t.Errorf("%s: the hold ends in %v, expected one: %t", name, f.endTime.Sub(f.now), testCase.expected)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (t *Table) MoveGroup(now mesh.Time, group *Group, decision Decision) error 
 		group.dwellEnd = mesh.Never
 	}
 	if next.Primary != group.Paths.Primary {
-		group.hold.recordMove(now, &decision, group.readings.latest.Max())
+		group.hold.recordMove(now, &decision, group.Paths.Primary, group.readings.latest.Max())
 	}
 	t.commitDecision(now, group, changed, EventChanged)
 	t.reviewSuspension(now, group)

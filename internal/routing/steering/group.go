@@ -43,7 +43,8 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	if !described.Policy.IsCritical() && !described.IsDwelling && u.monitor != nil {
 		s.describeCapacities(now, group, described)
 	}
-	described.HasMoved, described.IsHeld = group.HasMoved(), group.IsHeld(now)
+	described.HasMoved = group.HasMoved()
+	described.IsHeld = group.IsHeld(now) && !s.planner.IsInBreach(described.Paths[0].Estimate, described.Policy.SLA, false)
 	described.IsLocalLoadLight = s.isLoadLight(u.path.Local)
 	if u.monitor != nil {
 		described.IsLocalUplinkSilent = s.prober.GetGroupStatus(u.monitor).IsLocalSilent
