@@ -162,7 +162,7 @@ func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 func (g *Group) predictRate(now mesh.Time, target *PathState) units.Rate {
 	switch {
 	case g.isOverbooked():
-		return target.divideCapacity(g.FastestRate, g.FastestRate)
+		return max(target.SpareCapacity, target.divideCapacity(g.FastestRate, g.FastestRate))
 	case !g.IsRateMeasured:
 		return target.SpareCapacity
 	case target.IsSaturated(now), g.isAtBottleneck(now) && g.mayShareBottleneck(target):
