@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // newMovingFixture returns a flow whose owner has just decided to move it from mpls to isp.
@@ -170,4 +172,22 @@ func TestFailoverToSlowPathsIsInTime(t *testing.T) {
 			f.expectFailover(id)
 		})
 	}
+}
+
+// Outside the dwell time a flow moves at the first suspicion. Its dwell time then starts, so leaving the new path needs a verdict.
+func TestTargetThatDiesRightAfterAFailoverIsLeftInTime(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	f := newFixture(t)
+	f.source.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay(delay), addDelay(delay), addDelay(delay)}
+	id := f.openSettledFlow(toTarget, "direct")
+	f.source.Impairments[mpls] = func(isOutbound bool) (time.Duration, bool) { return delay, isOutbound }
+	startTime := f.Now
+	f.waitUntil(mesh.MaxFailoverTime, "the first move", func() bool { return f.decisions[id].Path.Local == isp })
+	f.source.Impairments[isp] = func(bool) (time.Duration, bool) { return 0, true }
+	f.waitUntil(mesh.MaxFailoverTime, "the move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+	var violation error
+	if duration := f.Now.Sub(startTime); duration > mesh.MaxFailoverTime {
+		violation = fmt.Errorf("the flow reached cellular %v after the first failure, expected at most %v", duration, mesh.MaxFailoverTime)
+	}
+	knownbug.ExpectFailure(t, 800, violation)
 }

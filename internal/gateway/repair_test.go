@@ -22,13 +22,20 @@ func (f *fixture) countCellularFlows() (count int) {
 
 func TestFlowsLeaveCellularAboutAMinuteAfterARepair(t *testing.T) {
 	t.Parallel()
+	for _, policyCount := range []int{1, 100} { // The flows of one policy form a group, and leave together.
+		t.Run(fmt.Sprint(policyCount, " policies"), func(t *testing.T) { testFlowsLeaveCellular(t, policyCount) })
+	}
+}
+
+func testFlowsLeaveCellular(t *testing.T, policyCount int) {
+	t.Parallel()
 	const flowCount = 100
 	for _, latencyLimit := range []time.Duration{300 * time.Millisecond, 80 * time.Millisecond} { // No path meets the second.
 		for nodeIndex := 5; nodeIndex <= 6; nodeIndex++ {
 			t.Run(fmt.Sprintf("limit of %v, outage at site %d", latencyLimit, nodeIndex+1), func(t *testing.T) {
 				t.Parallel()
-				var policies []policy.Spec // One for each flow, because the flows of a group leave together.
-				for index := range flowCount {
+				var policies []policy.Spec
+				for index := range policyCount {
 					policies = append(policies, policy.Spec{
 						Name: fmt.Sprint("terminal-", index), Cost: "latency_ms + 20 * metered_count",
 						SLA: &policy.SLASpec{Latency: new(units.Duration(latencyLimit))},
@@ -37,8 +44,8 @@ func TestFlowsLeaveCellularAboutAMinuteAfterARepair(t *testing.T) {
 				f := newFixtureWithInventory(t, configtest.NewInventory(7), policies...)
 				delay := addDelay(70 * time.Millisecond)
 				f.source.Impairments = [...]gatewaytest.Impairment{delay, delay, delay, nil}
-				for _, spec := range policies {
-					f.openFlow(toTarget, spec.Name)
+				for index := range flowCount {
+					f.openFlow(toTarget, policies[index%policyCount].Name)
 				}
 				failUplinks(f.Nodes[nodeIndex], mpls, isp)
 				f.RunFor(40 * time.Second)

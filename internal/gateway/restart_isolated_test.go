@@ -5,11 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-func TestOpenAtARebootedIsolatedOwnerEndsInTime(t *testing.T) {
+func TestOpenAtARestartedIsolatedOwnerEndsInTime(t *testing.T) {
+	for name, restart := range restartByName {
+		t.Run(name, func(t *testing.T) { testOpenAtAnIsolatedOwner(t, restart) })
+	}
+}
+
+func testOpenAtAnIsolatedOwner(t *testing.T, restart func(*gatewaytest.Node, testing.TB)) {
 	const maxOpenDuration = 4350 * time.Millisecond
 	for address, destination := range map[string]mesh.Destination{"172.16.0.2:80": toService, fmt.Sprintf("10.0.%d.2:80", toTarget.Site): toTarget} {
 		// A site that has answered before the isolation has a wait of its own.
@@ -23,7 +30,7 @@ func TestOpenAtARebootedIsolatedOwnerEndsInTime(t *testing.T) {
 					f.RunFor(time.Second)
 					failUplinks(f.source, mpls, isp, lte)
 				}
-				f.source.Reboot(t)
+				restart(f.source, t)
 				f.RunFor(connectedDuration)
 				failUplinks(f.source, mpls, isp, lte)
 				f.RunFor(isolatedDuration)
@@ -35,7 +42,8 @@ func TestOpenAtARebootedIsolatedOwnerEndsInTime(t *testing.T) {
 				startTime := f.Now
 				f.waitUntil(10*time.Second, "the decision", func() bool { return f.source.Flows().PendingCount() == 0 })
 				duration, reason := f.Now.Sub(startTime), f.decisions[info.ID].Reason
-				if duration > maxOpenDuration || reason != mesh.ReasonDefaultPath {
+				isKept := info.Decision.Path.Site != 0 && connectedDuration == 0 // The flow has outlasted a crash.
+				if duration > maxOpenDuration || reason != mesh.ReasonDefaultPath && !isKept {
 					t.Errorf("the open ended as %v after %v, expected the default path within %v", reason, duration, maxOpenDuration)
 				}
 			})

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -204,6 +205,19 @@ func (t *Table) continueChanges() {
 		}
 	}
 	t.changes.budget = workLimit
+}
+
+// finishOwnedChanges exceeds the budget, so that no decision is reported after a newer version (P2).
+func (t *Table) finishOwnedChanges() {
+	budget := t.changes.budget
+	t.changes.budget = math.MaxInt
+	t.changes.groups = slices.DeleteFunc(t.changes.groups, func(group *Group) bool {
+		if group.IsOwned {
+			t.continueChange(group)
+		}
+		return group.IsOwned
+	})
+	t.changes.budget = budget
 }
 
 func (t *Table) continueChange(group *Group) {

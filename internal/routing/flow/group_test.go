@@ -51,6 +51,36 @@ func TestMoveOfAGroupIsReportedOnceForEachFlowWithItsTime(t *testing.T) {
 	expectEqual(t, "moves at the remote site", len(f.listEvents(f.remote, flow.EventRebound)), flowCount)
 }
 
+func TestMovesAreReportedBeforeANewerVersion(t *testing.T) {
+	t.Parallel()
+	const flowCount = 20_000
+	f := newFixture(t)
+	f.openIdleFlows(flowCount)
+	movedCount := 0
+	f.owner.OnFlowEvent = func(event flow.Event) {
+		if event.Kind != flow.EventMoved {
+			return
+		}
+		if movedCount++; movedCount == 1 {
+			f.owner.IsCoreHung = true // The events that exceed the budget of this wake-up wait for the edit.
+		}
+		for _, earlier := range f.owner.Events {
+			if earlier.Version > event.Decision.Version {
+				t.Fatalf("a move under version %d follows the event %+v", event.Decision.Version, earlier)
+			}
+		}
+	}
+	f.owner.IsUplinkFailed[0] = true
+	for movedCount == 0 {
+		f.RunFor(gatewaytest.StepDuration)
+	}
+	f.applyEdit("update policy voice priority=2")
+	f.owner.IsCoreHung = false
+	f.RunFor(gatewaytest.StepDuration)
+	expectEqual(t, "version", f.owner.Config().Version, 2)
+	expectEqual(t, "moves", movedCount, flowCount)
+}
+
 func TestGroupTakesNoFlowBeyondATenthOfItsPathsCapacity(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

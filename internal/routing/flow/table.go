@@ -163,6 +163,9 @@ func (t *Table) SetCatchingUp(now mesh.Time, isCatchingUp bool) {
 func (t *Table) SetConfig(now mesh.Time) {
 	previous := t.config
 	t.config, t.services = t.options.GetRoutes(mesh.DefaultSegment), serviceAliases{}
+	if t.config.Version != previous.Version {
+		t.finishOwnedChanges()
+	}
 	t.groups.SetConfig(now, t.config.Config)
 	t.resolveGroups(now, previous)
 	t.startDenialScan(now)

@@ -363,3 +363,40 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+// A branch of main-job opens 1.2 flows a second, and receives 0.53.
+func TestBranchMemberTrafficIsUnder5Kbit(t *testing.T) {
+	const (
+		flowsPerSecond, flowCount = 1.2 + 0.53, 200
+		packetOverhead            = 20 + 8 + 32 // IPv4, UDP and the transport's header and authentication tag
+	)
+	f := newFixture(t)
+	for port := range flowCount {
+		f.owner.RequestRoundTrip(f.Now, paths[0])
+		f.Run(2 * f.Delay)
+		member := f.addMember(f.openGroup(remoteClass, paths[0]), port)
+		f.Run(time.Second)
+		f.owner.Table.RemoveMember(f.Now, member, pathgroup.CauseClosed)
+		f.Run(time.Second)
+	}
+	byteCount := f.owner.SentBytes + f.remote.SentBytes + (f.owner.SentCount+f.remote.SentCount)*packetOverhead
+	if rate := 8 * float64(byteCount) / flowCount * flowsPerSecond; rate > 5000 {
+		t.Errorf("the records take %.0f bit/s, expected at most 5000", rate)
+	}
+}
+
+func TestOneSiteReturnsABoundedNumberOfGroups(t *testing.T) {
+	const maxGroups = 90
+	f := newFixture(t)
+	for segment := range mesh.SegmentID(2 * maxGroups) {
+		class := remoteClass
+		class.Segment = segment
+		f.addMember(f.openGroup(class, paths[0]), int(segment))
+	}
+	f.Run(time.Second)
+	f.owner.Configure = func(options *pathgroup.Options) { options.MaxGroups = maxGroups }
+	f.restart(f.owner, true)
+	if count := len(listGroups(f.owner)); count == 0 || count >= maxGroups {
+		t.Errorf("the owner has adopted %d groups, expected some, and room below %d for other sites", count, maxGroups)
+	}
+}

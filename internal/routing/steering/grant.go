@@ -47,12 +47,20 @@ func (s *Steering) hashGroup(group *flow.Group) float64 {
 	return grant.Hash(s.prober.Site().ID, uint64(group.Label))
 }
 
+// maxDriftDraws is the draw at which a group leaves for a lower cost with certainty, because all flows of a site may depend on it.
+const maxDriftDraws = 25
+
 // isInShare reports whether group is among those that plan moves now.
 func (s *Steering) isInShare(plan *selector.Plan, group *flow.Group) bool {
 	if plan.IsShareGranted {
 		return s.hashGroup(group) < plan.Share
 	}
-	return s.random.Float64() < plan.Share
+	share := plan.Share
+	if plan.Reason == mesh.ReasonLowerCost {
+		share = max(share, 1/float64(max(1, maxDriftDraws-s.driftDrawCounts[group])))
+		s.driftDrawCounts[group]++
+	}
+	return s.random.Float64() < share
 }
 
 // requestGrant asks for the admission of a group that plan has left on its path.

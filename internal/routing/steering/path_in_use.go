@@ -81,6 +81,7 @@ func (u *pathInUse) carriesCopies() bool { return u != nil && u.secondPathGroupC
 // RemoveGroup implements flow.Selector.
 func (s *Steering) RemoveGroup(now mesh.Time, group *flow.Group) {
 	s.cancelMove(group)
+	delete(s.driftDrawCounts, group)
 	s.groupCount--
 	u := s.inUseByPath[group.Path]
 	index := slices.Index(u.groups, group)

@@ -65,6 +65,7 @@ type Steering struct {
 
 	pendingMoves       []*pendingMove // may contain ended ones
 	pendingMoveByGroup map[*flow.Group]*pendingMove
+	driftDrawCounts    map[*flow.Group]int // see maxDriftDraws
 
 	alternativeWaits map[searchKey]alternativeWait
 	replacedPaths    map[mesh.Path]mesh.Time   // until when each counts as removed; see markReplacedPaths
@@ -95,6 +96,7 @@ func New(now mesh.Time, options Options) *Steering {
 		searches:           make(map[searchKey]*pathSearch),
 		backoff:            newSearchBackoff(),
 		pendingMoveByGroup: make(map[*flow.Group]*pendingMove),
+		driftDrawCounts:    make(map[*flow.Group]int),
 		alternativeWaits:   make(map[searchKey]alternativeWait),
 		replacedPaths:      make(map[mesh.Path]mesh.Time),
 		silentSites:        make(map[mesh.SiteID]mesh.Time),
