@@ -56,8 +56,7 @@ The limit of 2²⁸ packets per key was reported as ignoring large packets. It d
 
 ## Segments
 
-A `Guard` describes one segment: its LANs, its address space and four tables. A second one needs its own four tables, a mark and a conntrack zone set on entry from its LANs and its device,
-that mark in its lookup rules, and its own LAN matches in `addMeshEntryChain` and `addCleartextRules`. The uplinks' rules stay common. None of that is built.
+A `Guard` describes the default segment. The others need [only one table each](segments.md).
 
 ## Replaced tests
 

@@ -1,0 +1,68 @@
+# Segments
+
+## Problem
+
+In a model-made trial of release 0.3, guests reached the local card LAN, a guest port with a card address delivered 5 of 5 packets to the data center, and a subnet could not be used twice.
+Denials by prefix cannot fix that: an address does not say which LAN a packet came from. The test kernel has no VRF devices, and a product cannot rely on them.
+
+## Decisions
+
+The alternatives in these tables were compared by reasoning. Only the chosen ones were built (`6118984e`).
+
+**How the forwarder learns a packet's segment.**
+
+| Option | Verdict |
+|---|---|
+| One device, and the packet mark | A TUN device does not pass the mark, in either direction |
+| One device, and a code in a header field or a MAC address | It needs a TAP device, or a field that hosts also use. A missing filter would then join the segments |
+| A network namespace for each segment | It moves the operator's interfaces away from their DHCP servers and routing daemons, and needs `CAP_SYS_ADMIN` |
+| **A device for each segment** | The kernel's rules can select by interface, which holds without any filter. The forwarder pays one map lookup |
+
+The TUN library allocates 2 MB for each output, which would be 2 GB for 128 devices with 8 each. So an output is opened at its first write. A later change added a second way to write and missed that: a crash that reading found.
+
+**The guard.** [The declared guard](declared-guard.md) sketched four tables and an address space for each segment. One table is enough, because it may take *every* packet of the segment: it has a default route to the device,
+a blackhole behind it, and copies of the routes through the segment's LANs. So a segment's prefixes need no address space, no list of removed prefixes and no place in the guard file, which holds only each LAN's segment ID.
+A name keeps its ID for good, so an old file or version is never wrong about it.
+
+The default segment keeps its guard, and sees the host without the other segments' interfaces. But the main table still has their routes, and prefers whichever came first. Two masking tables give it the route that it would have without them.
+
+**Marks serve only the way back.** The filter judges by interface, because other programs overwrite marks. An ICMP error quotes a packet, and has no input interface, so it needs `fwmark_reflect`.
+Clearing the mark at the output would have helped VXLAN LANs, but "host unreachable" arises later and would then have gone to the default segment. So only ICMP follows a mark from the host.
+
+**No conntrack zones in general.** Setting a zone turns tracking on for the whole host, and a hub with 2 million flows would overflow the default table. `notrack` also keeps the segments out of each other's connections and reassembly queues, and turns nothing on.
+
+**Shared services.**
+
+| Option | Verdict |
+|---|---|
+| Leak routes both ways, as VRFs usually do | The clients' addresses must then be unique over all segments, and the service's segment must guard them |
+| The forwarder remembers each connection's segment | Clients at the service's own site would need a detour through it, and two clients with one tuple a NAT of its own |
+| **The flow stays in the client's segment, and the service's kernel masquerades it** | No change to the forwarder, groups or the wire. It survives a restart. The server does not see the client's address |
+
+The zone must apply to the original direction alone. The nftables library cannot encode that, so those rules follow the table in a second transaction. Without zones, two clients with one tuple share an entry, and a guest could block another segment's flow.
+
+The permission is an explicit field of the first matching policy. Otherwise any policy that sets the guests' priority would open every shared service to them. For local clients the same policies are compiled into the filter.
+
+## What the tests found
+
+| Fault | Fix |
+|---|---|
+| A restarting gateway, while it caught up, removed its rules for tracked connections. A server's reply then reached the host, which reset the connection. The first test passed because its transfer began after the restart | The guard file lists what is tracked, and those packets are dropped meanwhile. The test keeps data in flight |
+| `nft` could not load the table that it had printed, because a connection's port has no type without `meta l4proto` | The rules match that, and accept related ICMP errors separately |
+| By reading: the adapter for release 0.3 would have stripped the segment from a packet to such a site | It handles only the default segment |
+
+MUTANTS
+
+## Measurements
+
+[Performance](../docs/performance.md#segments-and-breakout) has the figures. The target was 5% with 128 segments. The medians of one series were within it, and those of another were not (up to 14% more CPU time for small packets); the machine's noise is larger than either.
+The default segment costs as much as the last, so the likely cost is the filter's four further hooks, in both copies of the table, and not the rules. That was not profiled.
+
+`BenchmarkSegmentEdit`, with 128 segments and 3,000 sites, one run: 29 ms for a prefix, 76 ms for a pass that reads the kernel, and 410 ms for an edit that replaces the filter.
+
+## What stands in the way
+
+- The kernel's table of local addresses precedes every rule. Moving that rule would let a host use an address that the gateway has in another segment.
+- A crash at 128 segments takes 13 s to recover from. Creating a device takes about 25 ms; the rest is probably their deletion, one after another, when the process ends.
+- An IPv6 error about a hop-by-hop option arises before any hook can mark the packet, so it follows the default segment. An ingress hook would close that.
+- The refusal for a site of release 0.3 is in the plan of an edit, not at the leader, which does not know every site's release. The data plane sends such a site nothing that it would accept.
