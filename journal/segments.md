@@ -22,7 +22,7 @@ The TUN library allocates 2 MB for each output, which would be 2 GB for 128 devi
 
 **The guard.** [The declared guard](declared-guard.md) sketched four tables and an address space for each segment. One table is enough, because it may take *every* packet of the segment: it has a default route to the device,
 a blackhole behind it, and copies of the routes through the segment's LANs. So a segment's prefixes need no address space, no list of removed prefixes and no place in the guard file, which holds only each LAN's segment ID.
-A name keeps its ID for good, so an old file or version is never wrong about it.
+A name keeps its ID, so an old file or version is right about it, except after a restore from a backup.
 
 The default segment keeps its guard, and sees the host without the other segments' interfaces. But the main table still has their routes, and prefers whichever came first. Two masking tables give it the route that it would have without them.
 
@@ -51,7 +51,14 @@ The permission is an explicit field of the first matching policy. Otherwise any 
 | `nft` could not load the table that it had printed, because a connection's port has no type without `meta l4proto` | The rules match that, and accept related ICMP errors separately |
 | By reading: the adapter for release 0.3 would have stripped the segment from a packet to such a site | It handles only the default segment |
 
-MUTANTS
+An independent, model-made review found that a stored segment ID outlasted a restore from a backup that had given it to another name, that ARP answered for other segments' addresses, and that other sites
+reached the gateway's DHCP and redirects. Those are fixed. It also noted that a forged reset can still change another segment's tracked connection before the filter drops it, if it has the port and the sequence number.
+
+| Mutant | Result |
+|---|---|
+| No `fwmark_reflect` | The random test sees a guest's packet, quoted in an ICMP error, in the default segment |
+| One conntrack zone for all segments | The second client with one tuple cannot connect |
+| The sender checks no source address | Passes, because the receiver checks too |
 
 ## Measurements
 

@@ -105,7 +105,7 @@ func (b *rulesetBuilder) addSelection(rules BreakoutRules) {
 			case rule.policy.Denies:
 				b.addRule(denials, rule.match, discardPacket)
 			case !rule.hasDSCP:
-				b.addRule(denials, rule.match, clause{&expr.Verdict{Kind: expr.VerdictReturn}})
+				b.addRule(denials, rule.match, returnFromChain)
 			}
 			b.addRule(chain, rule.match, verdicts[rule.policy])
 		}

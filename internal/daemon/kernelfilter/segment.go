@@ -64,7 +64,13 @@ const (
 	bfdPort          = 3784
 
 	protocolOSPF, protocolVRRP = 89, 112
+	icmpRedirectType           = 5
 )
+
+// routerICMPv6Types are those of MLD and neighbor discovery, without the advertisements and redirects that would change the host's routes.
+var routerICMPv6Types = []byte{130, 131, 132, 133, 135, 136, 143}
+
+var returnFromChain = clause{&expr.Verdict{Kind: expr.VerdictReturn}}
 
 // LinkScopePrefixes are within a default route, but the kernel sends their packets by the interface that a socket names.
 var LinkScopePrefixes = []netip.Prefix{
@@ -134,6 +140,19 @@ func (b *rulesetBuilder) addSegmentEntryRules() {
 func (b *rulesetBuilder) addSegmentInputRules() {
 	input := b.addChain("segment_input", nftables.ChainHookInput, priorityFirst)
 	linkProtocols, services := b.addNamedChain("link_protocols"), b.addNamedChain("router_services")
+	for f := range iterateFamilies {
+		b.addRule(linkProtocols, f.matchICMPType(f.echoRequestType), acceptPacket)
+		b.addRule(linkProtocols, f.matchICMPType(f.echoReplyType), acceptPacket)
+		for _, messageType := range f.icmpErrorTypes {
+			if messageType != icmpRedirectType {
+				b.addRule(services, f.matchICMPType(messageType), acceptPacket)
+			}
+		}
+	}
+	b.addRule(linkProtocols, matchSegmentDevice(expr.MetaKeyIIFNAME), returnFromChain) // Another site is not on the link.
+	for _, messageType := range routerICMPv6Types {
+		b.addRule(linkProtocols, families[1].matchICMPType(messageType), acceptPacket)
+	}
 	for _, match := range listLinkProtocols(destinationPortOffset) {
 		b.addRule(linkProtocols, match, acceptPacket)
 	}
@@ -160,7 +179,6 @@ func (b *rulesetBuilder) addSegmentInputRules() {
 	}))
 	b.addRule(input, matchInterface(expr.MetaKeyIIFNAME, "lo"), acceptPacket)
 	for f := range iterateFamilies {
-		b.addRule(linkProtocols, f.matchVersion(), matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), acceptPacket)
 		b.addRule(input, f.matchAddress(f.destinationOffset, b.addSet(f, "segment_addresses", newMembers(exclusive))), discardPacket)
 	}
 }

@@ -24,7 +24,7 @@ import (
 type SegmentLAN struct {
 	Interface string `json:"interface"`
 	Segment   string `json:"segment"`
-	// ID is 0 while no configuration has had the segment. The LAN then passes no packet. A name keeps its ID in every version.
+	// ID is 0 while no configuration has had the segment. The LAN then passes no packet.
 	ID mesh.SegmentID `json:"id"`
 }
 
@@ -45,8 +45,11 @@ func (o Options) resolveSegmentLANs(active *config.Config, previous *Guard) (lan
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.SegmentByLAN)) {
 		lan := SegmentLAN{Interface: name, Segment: o.SegmentByLAN[name], ID: idByName[o.SegmentByLAN[name]]}
-		if active != nil && lan.ID == 0 {
-			lan.ID, _ = active.SegmentByName(lan.Segment)
+		if active != nil {
+			// A restore from a backup can give an ID to another name, so the stored one counts only if active knows neither.
+			if id, _ := active.SegmentByName(lan.Segment); id != 0 || active.SegmentName(lan.ID) != "" {
+				lan.ID = id
+			}
 		}
 		lans = append(lans, lan)
 	}

@@ -17,7 +17,7 @@ const sysctlDirectory = "/proc/sys/net/"
 // isSysctlOff reports false for a setting that the kernel lacks, as without IPv6.
 func isSysctlOff(path string) bool {
 	value, err := os.ReadFile(sysctlDirectory + path)
-	return !errors.Is(err, fs.ErrNotExist) && string(bytes.TrimSpace(value)) != "1"
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || string(bytes.TrimSpace(value)) == "0")
 }
 
 // enableMarkReflection makes the kernel route an ICMP reply by the mark of the packet that caused it.
@@ -33,6 +33,10 @@ func enableMarkReflection() error {
 	return nil
 }
 
+// segmentLinkSettings replace a value of 0. Without the first, reverse path filtering would look the client of a shared
+// service up in the service's segment. Without the others, ARP would claim and reveal the addresses of other segments.
+var segmentLinkSettings = []rtnl.LinkSetting{rtnl.SourceValidationMark, rtnl.ARPAnswersOwnAddresses, rtnl.ARPAnnouncesOwnAddresses}
+
 // prepareSegments sets what the kernel needs besides rules, routes and the filter. If isolation depends on a setting that fails, it closes them.
 func (k *kernel) prepareSegments(planner *segmentPlanner) (err error) {
 	if !planner.hasSegments() {
@@ -42,11 +46,12 @@ func (k *kernel) prepareSegments(planner *segmentPlanner) (err error) {
 		planner.closeSegments()
 		return err
 	}
-	// Reverse path filtering would look the client of a shared service up in the service's segment.
 	for _, segment := range planner.segments {
 		for _, link := range append(slices.Clone(segment.lans.links), segment.device) {
-			if link.Index != 0 && isSysctlOff("ipv4/conf/"+link.Name+"/src_valid_mark") {
-				err = cmp.Or(err, k.conn.EnableSourceValidationMark(link.Index))
+			for _, setting := range segmentLinkSettings {
+				if link.Index != 0 && isSysctlOff("ipv4/conf/"+link.Name+"/"+setting.Name) {
+					err = cmp.Or(err, k.conn.SetLinkSetting(link.Index, setting))
+				}
 			}
 		}
 	}

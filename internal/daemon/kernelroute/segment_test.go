@@ -10,6 +10,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
 
@@ -110,6 +111,19 @@ func TestSegmentsAreGuardedAtBoot(t *testing.T) {
 	output, _ := exec.Command("sh", "-c", "ip rule; ip -6 rule; ip route show table all").CombinedOutput()
 	if strings.Contains(string(output), "proto 74") {
 		t.Errorf("rules or routes remain after the removal:\n%s", output)
+	}
+}
+
+func TestStoredSegmentIDYieldsToARestoredConfiguration(t *testing.T) {
+	options := Options{LANs: []string{}, SegmentByLAN: map[string]string{"lan": "cards"}}
+	genesis := configtest.New(t, 6)
+	stored := &Guard{Inventory: newInventory(genesis, 6), SegmentLANs: []SegmentLAN{{"lan", "cards", 1}}}
+	for edits, expected := range map[string]mesh.SegmentID{
+		"update site site-1 relay=true": 1, "create segment guest": 0, "create segment guest; create segment cards": 2,
+	} {
+		if actual := options.resolveSegmentLANs(configtest.ApplyText(t, genesis, edits), stored)[0].ID; actual != expected {
+			t.Errorf("%s: segment ID %d, expected %d", edits, actual, expected)
+		}
 	}
 }
 

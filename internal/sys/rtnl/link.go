@@ -8,20 +8,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// EnableSourceValidationMark sets the IPv4 sysctl src_valid_mark of an interface, which works where /proc/sys is read-only.
-// It ignores an interface that no longer exists.
-func (c *Conn) EnableSourceValidationMark(linkIndex int) error {
-	const settingSourceValidMark = 24 // IPV4_DEVCONF_SRC_VMARK
+// LinkSetting is a value for an IPv4 sysctl of one interface.
+type LinkSetting struct {
+	Name  string
+	id    int // an IPV4_DEVCONF constant
+	value uint32
+}
+
+// The settings.
+var (
+	SourceValidationMark     = LinkSetting{"src_valid_mark", 24, 1}
+	ARPAnswersOwnAddresses   = LinkSetting{"arp_ignore", 19, 1}
+	ARPAnnouncesOwnAddresses = LinkSetting{"arp_announce", 18, 2}
+)
+
+// SetLinkSetting works where /proc/sys is read-only. It ignores an interface that no longer exists.
+func (c *Conn) SetLinkSetting(linkIndex int, setting LinkSetting) error {
 	request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK)
 	request.Sockets = c.sockets
 	header := nl.NewIfInfomsg(unix.AF_UNSPEC)
 	header.Index = int32(linkIndex)
 	families := nl.NewRtAttr(unix.IFLA_AF_SPEC, nil)
-	families.AddRtAttr(unix.AF_INET, nil).AddRtAttr(unix.IFLA_INET_CONF, nil).AddRtAttr(settingSourceValidMark, nl.Uint32Attr(1))
+	families.AddRtAttr(unix.AF_INET, nil).AddRtAttr(unix.IFLA_INET_CONF, nil).AddRtAttr(setting.id, nl.Uint32Attr(setting.value))
 	request.AddData(header)
 	request.AddData(families)
 	if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil && !errors.Is(err, unix.ENODEV) {
-		return fmt.Errorf("set src_valid_mark of the interface with index %d: %w", linkIndex, err)
+		return fmt.Errorf("set %s of the interface with index %d: %w", setting.Name, linkIndex, err)
 	}
 	return nil
 }

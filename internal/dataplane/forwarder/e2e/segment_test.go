@@ -66,6 +66,11 @@ func TestSegmentsWithTheSameAddresses(t *testing.T) {
 			})
 		}
 	}
+	const uplinkAddress = "198.18.6.2"
+	cards.runScript("ip route add %s dev lan", uplinkAddress)
+	if cards.tryPing(uplinkAddress) || strings.Contains(cards.runScript("ip neighbor show %s", uplinkAddress), "lladdr") {
+		t.Error("the gateway answers segment cards for the address of an uplink")
+	}
 	// Another program can still save the ruleset, and load it again.
 	m.server.gateway.runScript("nft list table inet pathmesh | nft --check --file -")
 }
