@@ -115,12 +115,13 @@ func formatCandidate(candidate *pathmeshv1.Candidate) []string {
 		verdict = "breaks " + strings.Join(candidate.SlaBreaches, ", ")
 	}
 	note := candidate.Exclusion
-	if candidate.Current {
-		note = appendQualifier("current", candidate.Exclusion, candidate.Exclusion != "")
-	} else if candidate.Second {
-		note = appendQualifier("second", candidate.Exclusion, candidate.Exclusion != "")
-	} else if candidate.Standby {
-		note = appendQualifier("standby", candidate.Exclusion, candidate.Exclusion != "")
+	switch {
+	case candidate.Current:
+		note = appendQualifier("current", note, note != "")
+	case candidate.Second:
+		note = appendQualifier("second", note, note != "")
+	case candidate.Standby:
+		note = appendQualifier("standby", note, note != "")
 	}
 	return append(formatPathStatus(candidate.Status), verdict, cost, note)
 }
