@@ -37,7 +37,7 @@ func TestShardsRunWhileTheCoreDoesWorkThatDoesNotNeedThem(t *testing.T) {
 			set.postToCore(now, deliverNow, func(mesh.Time) {
 				if index%testCase.lockInterval == 0 {
 					set.Lock()
-					set.Unlock()
+					defer set.Unlock()
 				}
 				if set.gate.isClosed.Load() {
 					stoppedCount++

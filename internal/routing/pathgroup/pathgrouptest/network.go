@@ -124,6 +124,8 @@ type Node struct {
 	Events []pathgroup.Event
 	// SentBytes and SentCount count its messages.
 	SentBytes, SentCount int
+	// Backlog is how long each message waits before its table reads it. Probes do not wait, as at a hub whose core is busy.
+	Backlog time.Duration
 	// Configure is optional, and may change the options of each new table.
 	Configure func(*pathgroup.Options)
 	// OnStart is optional, and runs between pathgroup.NewTable and Start.
@@ -237,7 +239,7 @@ func (node *Node) SendDatagram(path mesh.Path, deliver func(receiver *Node, arri
 		return
 	}
 	receiver := n.findNode(path.Site)
-	receiver.Schedule(n.Delay+time.Duration(n.Random.Float64()*float64(n.Jitter)), func() {
+	receiver.Schedule(n.Delay+receiver.Backlog+time.Duration(n.Random.Float64()*float64(n.Jitter)), func() {
 		if receiver.sessions[node.Site] == process {
 			deliver(receiver, path.Reverse(node.Site))
 		}

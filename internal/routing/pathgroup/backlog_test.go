@@ -1,0 +1,34 @@
+package pathgroup_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+)
+
+// Thousands of branches that repeat each update to a late hub keep it late.
+func TestLateSiteGetsFewRepetitions(t *testing.T) {
+	const changeCount = 100
+	for _, backlog := range []time.Duration{60 * time.Millisecond, 150 * time.Millisecond, 400 * time.Millisecond} {
+		f := newFixture(t)
+		group := f.openFlow()
+		f.Run(time.Second)
+		f.remote.Backlog = backlog
+		previousCount := f.owner.SentCount
+		for index := range changeCount {
+			description := pathgroup.Member{ID: f.owner.Table.AllocateMemberID(), Key: newKey(2 + index), Rate: 1000}
+			if _, err := f.owner.Table.AddMember(f.Now, group, description, mesh.Urgent); err != nil {
+				t.Fatal(err)
+			}
+			f.Run(500 * time.Millisecond)
+		}
+		if count := f.owner.SentCount - previousCount; count > changeCount*5/4 {
+			t.Errorf("backlog %v: %d messages for %d changes, expected at most a quarter more", backlog, count, changeCount)
+		}
+		if _, inboundCount := f.remote.Table.CountMembers(); inboundCount != 1+changeCount {
+			t.Errorf("backlog %v: %d inbound members, expected %d", backlog, inboundCount, 1+changeCount)
+		}
+	}
+}
