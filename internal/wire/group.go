@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -19,15 +20,19 @@ const (
 // MaxGroupRecordSize bounds the encoded length of one GroupRecord.
 const MaxGroupRecordSize = 88
 
+const maxGroupQueueTime = 10 * time.Second
+
 // GroupMessage is the header of an update, or of the acknowledgement of one. Records follow it.
 //
-//	type (1) | flags (1) | sequence | number of deferred records | their indexes | records
+//	type (1) | flags (1) | sequence | queue time in ms (acknowledgements only) | number of deferred records | their indexes | records
 //
 // Fields without a size are varints.
 type GroupMessage struct {
 	Type       MessageType
 	Sequence   uint64       // of the update
 	AckUrgency mesh.Urgency // updates only
+	// QueueTime is how long the update waited before its receiver read it, up to maxGroupQueueTime. Acknowledgements only.
+	QueueTime time.Duration
 	// DeferredIndexes lists the records of the update that were not applied, and must be sent again. Acknowledgements only.
 	DeferredIndexes []uint16
 }
@@ -163,6 +168,9 @@ type GroupWriter struct {
 // Reset starts a message with header.
 func (w *GroupWriter) Reset(header GroupMessage) {
 	w.message = binary.AppendUvarint(append(w.message[:0], byte(header.Type), byte(header.AckUrgency)), header.Sequence)
+	if header.Type == MessageGroupAck {
+		w.message = binary.AppendUvarint(w.message, uint64(min(max(header.QueueTime, 0), maxGroupQueueTime).Milliseconds()))
+	}
 	w.message = binary.AppendUvarint(w.message, uint64(len(header.DeferredIndexes)))
 	for _, index := range header.DeferredIndexes {
 		w.message = binary.AppendUvarint(w.message, uint64(index))
@@ -262,7 +270,9 @@ func appendConnectionKey(data []byte, key *mesh.ConnectionKey) []byte {
 func ParseGroupMessage(message []byte, sender mesh.SiteID, records []GroupRecord) (GroupMessage, []GroupRecord, error) {
 	reader := NewReader(message)
 	header := GroupMessage{Type: MessageType(reader.ReadUint8()), AckUrgency: mesh.Urgency(readBoundedUvarint(&reader, uint64(mesh.Urgent)))}
-	header.Sequence = reader.ReadUvarint()
+	if header.Sequence = reader.ReadUvarint(); header.Type == MessageGroupAck {
+		header.QueueTime = time.Duration(readBoundedUvarint(&reader, uint64(maxGroupQueueTime.Milliseconds()))) * time.Millisecond
+	}
 	for range readBoundedUvarint(&reader, uint64(reader.Len())) {
 		header.DeferredIndexes = append(header.DeferredIndexes, uint16(readBoundedUvarint(&reader, math.MaxUint16)))
 	}

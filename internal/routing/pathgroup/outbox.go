@@ -37,10 +37,10 @@ const (
 	maxFirstTimeout = 500 * time.Millisecond
 	retryStep       = 48 * time.Millisecond
 	maxRetryTimeout = 5 * retryStep
-	// A busy hub acknowledges late, and repeating updates would keep it busy. So each timeout grows by twice the lateness of
-	// the newest acknowledgement, for latenessLifetime. maxLatenessMargin leaves a second attempt within P6's second.
-	maxLatenessMargin = 400 * time.Millisecond
-	latenessLifetime  = 2 * time.Second
+	// A busy hub acknowledges late, and repeating updates would keep it busy. So each timeout grows by twice the queue time in
+	// the newest acknowledgement, for backlogLifetime. maxBacklogMargin leaves a second attempt within P6's second.
+	maxBacklogMargin = 400 * time.Millisecond
+	backlogLifetime  = 2 * time.Second
 	// silentTimeout applies to routine updates while no path to the site is live, so that silence lowers the load.
 	silentTimeout = 5 * time.Second
 
@@ -113,34 +113,37 @@ type peer struct {
 	silenceTime     mesh.Time    // of the first update after the last acknowledgement, or 0
 	extraWindow     int          // added to sendWindow
 	hasTimedOut     bool         // since the queues were last empty
-	lateness        lateness
+	backlog         backlog
 }
 
-// lateness is by how much the newest acknowledged update took longer than its first timeout allows for.
-type lateness struct {
+// backlog is the time for which the newest acknowledged update waited at the remote site.
+type backlog struct {
 	duration   time.Duration
 	sequence   uint64
 	expiryTime mesh.Time
 }
 
-func (l *lateness) recordAck(now mesh.Time, update *sentUpdate) {
-	if update.sequence > l.sequence && update.ackTime != 0 {
-		*l = lateness{duration: max(0, now.Sub(update.ackTime)), sequence: update.sequence, expiryTime: now.Add(latenessLifetime)}
+func (b *backlog) recordAck(now mesh.Time, ack *wire.GroupMessage, urgency mesh.Urgency) {
+	if ack.Sequence <= b.sequence {
+		return
+	}
+	*b = backlog{duration: ack.QueueTime, sequence: ack.Sequence, expiryTime: now.Add(backlogLifetime)}
+	if urgency == mesh.Routine { // It waits for a tick at an idle site too.
+		b.duration = max(0, b.duration-routineMargin/2)
 	}
 }
 
-func (l *lateness) getMargin(now mesh.Time) time.Duration {
-	if now >= l.expiryTime {
+func (b *backlog) getMargin(now mesh.Time) time.Duration {
+	if now >= b.expiryTime {
 		return 0
 	}
-	return min(2*l.duration, maxLatenessMargin)
+	return min(2*b.duration, maxBacklogMargin)
 }
 
 type sentUpdate struct {
 	sequence uint64
 	sendTime mesh.Time
 	deadline mesh.Time // mesh.Never once it has timed out
-	ackTime  mesh.Time // by which an idle site acknowledges it, or 0 if no path was live
 	urgency  mesh.Urgency
 	items    []sentItem // in record order
 }
@@ -338,13 +341,11 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if len(update.items) == 0 {
 		return
 	}
-	path, timeout, ackDelay := o.selectPath(now, p, urgency)
+	path, timeout := o.selectPath(now, p, urgency)
 	if path.Site != 0 {
 		o.sender.Send(now, path, urgency, o.writer.Bytes()) // A refusal counts as a loss.
 	}
-	if update.deadline = now.Add(timeout); ackDelay != 0 {
-		update.deadline, update.ackTime = update.deadline.Add(p.lateness.getMargin(now)), now.Add(ackDelay)
-	}
+	update.deadline = now.Add(timeout + p.backlog.getMargin(now))
 	p.updates = append(p.updates, update)
 	if p.inFlightCount++; p.silenceTime == 0 {
 		p.silenceTime = now
@@ -376,8 +377,7 @@ func (o *outbox) appendRecords(p *peer) (items []sentItem) {
 }
 
 // selectPath alternates between the path of the last decision, which P6 relies on, and the live paths, because that one may have died since.
-// ackDelay is how long an idle site takes to acknowledge, or 0 if no path is live.
-func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path mesh.Path, timeout, ackDelay time.Duration) {
+func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path mesh.Path, timeout time.Duration) {
 	path, roundTrip, isLive := o.prober.SelectControlPath(now, p.site, p.attempt/2)
 	if !isLive {
 		path = p.arrivalPath
@@ -385,20 +385,16 @@ func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path 
 	if path.Site == 0 || p.attempt%2 == 0 && p.preferredPath.Site != 0 && !p.avoidsPreferred {
 		path = p.preferredPath
 	}
-	retryTimeout := min(time.Duration(p.attempt/2+1)*retryStep, maxRetryTimeout)
-	if ackDelay = roundTrip + routineMargin; urgency == mesh.Urgent {
-		ackDelay = roundTrip + urgentMargin
-	}
 	switch {
 	case !isLive && urgency == mesh.Routine:
 		p.attempt = max(p.attempt, lossAttempt)
-		return path, silentTimeout, 0
-	case !isLive:
-		return path, retryTimeout, 0
-	case p.attempt > 0:
-		return path, retryTimeout, ackDelay
+		return path, silentTimeout
+	case p.attempt > 0 || !isLive:
+		return path, min(time.Duration(p.attempt/2+1)*retryStep, maxRetryTimeout)
+	case urgency == mesh.Urgent:
+		return path, min(roundTrip+urgentMargin, maxFirstTimeout)
 	}
-	return path, min(ackDelay, maxFirstTimeout), ackDelay
+	return path, min(roundTrip+routineMargin, maxFirstTimeout)
 }
 
 // handleAck returns the items of the acknowledged update in record order, with nil for each deferred one, and how long the site was silent.
@@ -412,7 +408,7 @@ func (o *outbox) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage
 		return nil, 0
 	}
 	update := p.updates[index]
-	p.lateness.recordAck(now, &update)
+	p.backlog.recordAck(now, ack, update.urgency)
 	if p.updates = slices.Delete(p.updates, index, index+1); update.deadline != mesh.Never {
 		p.inFlightCount--
 		p.growWindow(index == 0)

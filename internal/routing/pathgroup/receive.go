@@ -10,6 +10,10 @@ import (
 // minRestartInterval limits how often a site's updates alone can make the table visit and resend all that concerns it.
 const minRestartInterval = time.Second
 
+// maxUpdateQueueTime is the wait after which an update is dropped, because its sender has repeated it. A gateway
+// that resumes from a pause would otherwise replay, within milliseconds, every move that it missed (P5).
+const maxUpdateQueueTime = time.Second
+
 // siteState is what the table holds for one remote site.
 type siteState struct {
 	groups       []*Group // the owned groups that lead there, and its mirrors
@@ -79,13 +83,21 @@ func (t *Table) sendOwnedState(now mesh.Time, state *siteState) {
 
 // HandleMessage processes an authenticated message of wire.ProtocolPathGroup that arrived on path. It ignores a malformed one.
 func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
+	t.HandleQueuedMessage(now, 0, path, message)
+}
+
+// HandleQueuedMessage is HandleMessage for a message that has waited for queueTime since its arrival.
+func (t *Table) HandleQueuedMessage(now mesh.Time, queueTime time.Duration, path mesh.Path, message []byte) {
+	if queueTime >= maxUpdateQueueTime && len(message) > 0 && wire.MessageType(message[0]) == wire.MessageGroupUpdate {
+		return
+	}
 	header, records, err := wire.ParseGroupMessage(message, path.Site, t.records[:0])
 	switch t.records = records; {
 	case err != nil || t.options.Config.Site(path.Site) == nil:
 	case header.Type == wire.MessageGroupAck:
 		t.handleAck(now, path, &header, records)
 	case len(records) <= maxRecordsPerUpdate:
-		t.handleUpdate(now, path, &header, records)
+		t.handleUpdate(now, queueTime, path, &header, records)
 	}
 }
 
@@ -114,7 +126,7 @@ func (t *Table) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage,
 	}
 }
 
-func (t *Table) handleUpdate(now mesh.Time, path mesh.Path, update *wire.GroupMessage, records []wire.GroupRecord) {
+func (t *Table) handleUpdate(now mesh.Time, queueTime time.Duration, path mesh.Path, update *wire.GroupMessage, records []wire.GroupRecord) {
 	state, nonce := t.getSiteState(path.Site), update.Sequence>>processNonceShift
 	if state.processNonce != 0 && state.processNonce != nonce {
 		if now < state.nextRestartTime {
@@ -124,7 +136,7 @@ func (t *Table) handleUpdate(now mesh.Time, path mesh.Path, update *wire.GroupMe
 	}
 	state.processNonce = nonce
 	defer t.outbox.recordArrival(now, path)
-	ack := wire.GroupMessage{Type: wire.MessageGroupAck, Sequence: update.Sequence}
+	ack := wire.GroupMessage{Type: wire.MessageGroupAck, Sequence: update.Sequence, QueueTime: queueTime}
 	var queryIndexes []uint16
 	for index := range records { // A member that has ended must not follow a later move of its group.
 		if records[index].Kind == wire.RecordLeave {

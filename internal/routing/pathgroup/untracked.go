@@ -2,20 +2,10 @@ package pathgroup
 
 import (
 	"iter"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
-
-// maxUpdateQueueTime is the time in a socket buffer after which the sender has retransmitted an update.
-const maxUpdateQueueTime = time.Second
-
-// IsObsolete reports whether message is an update that must be dropped after queueTime in a socket buffer. A
-// gateway that resumes from a pause would otherwise replay, within milliseconds, every move that it missed (P5).
-func IsObsolete(message []byte, queueTime time.Duration) bool {
-	return queueTime >= maxUpdateQueueTime && len(message) > 0 && wire.MessageType(message[0]) == wire.MessageGroupUpdate
-}
 
 // startUntrackedUpdate starts an update that no timeout repeats.
 func (o *outbox) startUntrackedUpdate() {

@@ -43,6 +43,10 @@ type dataState struct {
 	lastArrivalTime mesh.Time       // exact, if the data plane records it
 	groups          [3]*streamGroup // that of the uplink first; all nil while nobody handles suspicions
 
+	// transits has the transit times at transitTime and about a second earlier. A rise since then shows a growing queue.
+	transits    [2]time.Duration
+	transitTime mesh.Time
+
 	// advanceTime is arrivalTime for the packets that arrived in order. Those that a link has held for seconds show no delivery now.
 	advanceTime mesh.Time
 	// slowdownTime is when packets last resumed after a miss.
@@ -57,7 +61,6 @@ type dataState struct {
 type arrivalPeriod struct {
 	startTime      mesh.Time
 	packetCount    int
-	firstTransit   time.Duration
 	longestSilence time.Duration
 }
 
@@ -192,13 +195,16 @@ func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh
 		return
 	}
 	if period.isComplete(readTime) {
-		data.periods = [2]arrivalPeriod{{startTime: previousReadTime, firstTransit: sample.Transit}, *period}
+		data.periods = [2]arrivalPeriod{{startTime: previousReadTime}, *period}
+	}
+	if readTime.Sub(data.transitTime) >= time.Second {
+		data.transits, data.transitTime = [2]time.Duration{sample.Transit, data.transits[0]}, previousReadTime
 	}
 	if data.isMissed {
 		data.slowdownTime = readTime
 	}
 	// Data need not keep arriving after this: once the queue overflows, TCP is silent for a retransmission timeout.
-	if base := data.periods[1].firstTransit; data.showsMisses && base != 0 && sample.Transit-base > spikeTolerance/2 {
+	if base := data.transits[1]; data.showsMisses && base != 0 && sample.Transit-base > spikeTolerance/2 {
 		data.saturationEndTime = max(data.saturationEndTime, readTime.Add(maxDownTimeout))
 	}
 	// The silence of an outage must not hide the next one.

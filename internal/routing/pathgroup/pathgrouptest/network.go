@@ -255,7 +255,9 @@ func (node *Node) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []by
 	}
 	node.SentBytes, node.SentCount, message = node.SentBytes+len(message), node.SentCount+1, bytes.Clone(message)
 	if n.IsDropped == nil || !n.IsDropped(node.Site, header, records) {
-		node.SendDatagram(path, func(receiver *Node, arrival mesh.Path) { receiver.Table.HandleMessage(n.Now, arrival, message) })
+		node.SendDatagram(path, func(receiver *Node, arrival mesh.Path) {
+			receiver.Table.HandleQueuedMessage(n.Now, receiver.Backlog, arrival, message)
+		})
 	}
 	return true
 }
