@@ -20,6 +20,8 @@ const (
 	maxUngrantedRate = 600 * units.Kbit
 	// maxSharedResendRate is the rate of one priority on one path up to which a resend is too small to matter, even if all sites send one.
 	maxSharedResendRate = 100 * units.Kbit
+	// maxRoundTripAge leaves time for the next review to withhold a standby before its measurement expires.
+	maxRoundTripAge = mesh.MaxMeasurementAge - time.Second
 	// lossyPercent is the loss from which a tunnel is the standby only if no other can be.
 	lossyPercent = 2
 )
@@ -64,21 +66,21 @@ func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
 		return
 	}
 	for _, monitor := range e.monitor.Peer.Monitors() {
-		tunnel, roundTripTime := monitor.Path, monitor.LastRoundTripTime()
+		tunnel := monitor.Path
 		if monitor == e.monitor || tunnel.IsRelayed() {
 			continue
 		}
-		hasAnswered := monitor.State() == probe.StateAlive && roundTripTime > e.SilenceTime
+		isAlive := monitor.State() == probe.StateAlive && hasRecentRoundTrip(now, monitor)
+		hasAnswered := isAlive && monitor.LastRoundTripTime() > e.SilenceTime
 		if hasAnswered {
 			e.answered = e.answered.With(tunnel)
 		} else if monitor.State() >= probe.StateDown && !e.received.Answered.Contains(tunnel) {
 			e.down = e.down.With(tunnel)
 		}
 		isDisjoint := tunnel.Local != path.Local && tunnel.Remote != path.Remote
-		isPresumedAlive := isDisjoint && monitor.MeteredCount == 0 && monitor.State() == probe.StateAlive && !monitor.IsOverdue(now) &&
-			now.Sub(roundTripTime) < mesh.MaxMeasurementAge && !probes.CrossesSilentLink(now, monitor)
-		isAlive := hasAnswered || e.received.Answered.Contains(tunnel) || isPresumedAlive
-		if isAlive && hasRecentDelivery(now, monitor) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
+		isPresumedAlive := isDisjoint && monitor.MeteredCount == 0 && isAlive && !monitor.IsOverdue(now) && !probes.CrossesSilentLink(now, monitor)
+		isReportedAlive := e.received.Answered.Contains(tunnel) && now.Sub(monitor.LastArrivalTime()) < maxRoundTripAge
+		if (hasAnswered || isReportedAlive || isPresumedAlive) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
 			estimate := monitor.Estimate(now)
 			e.candidates = append(e.candidates, candidate{monitor, estimate.Lower.LossPercent > lossyPercent, estimate.Mean.LatencyMs})
 		}
@@ -86,13 +88,10 @@ func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
 	slices.SortStableFunc(e.candidates, func(a, b candidate) int { return cmp.Or(a.compareClass(b), cmp.Compare(a.latencyMs, b.latencyMs)) })
 }
 
-// hasRecentDelivery reports whether the tunnel of monitor may be given to flows until the next review (P4). The end that
-// did not test it has only the arrival of the other's request, which may have been delayed.
-func hasRecentDelivery(now mesh.Time, monitor *probe.Monitor) bool {
-	isRecent := func(eventTime mesh.Time, maxAge time.Duration) bool {
-		return eventTime != 0 && now.Sub(eventTime) < maxAge
-	}
-	return isRecent(monitor.LastRoundTripTime(), mesh.MaxMeasurementAge-time.Second) || isRecent(monitor.LastArrivalTime(), mesh.MaxMeasurementAge/2)
+// hasRecentRoundTrip reports whether the tunnel of monitor may be given to flows until the next review (P4).
+// The other end's word does not suffice, because its notice may have been delayed by any time.
+func hasRecentRoundTrip(now mesh.Time, monitor *probe.Monitor) bool {
+	return monitor.LastRoundTripTime() != 0 && now.Sub(monitor.LastRoundTripTime()) < maxRoundTripAge
 }
 
 // isExcluded reports whether tunnel is down, is gone, or may carry no copies.
@@ -194,8 +193,9 @@ func (c *Controller) testPaths(now mesh.Time, e *episode) {
 		probes.Suspect(now, e.monitor, e.SilenceTime)
 	}
 	hasFreeCandidate := len(e.candidates) > 0 && e.candidates[0].MeteredCount == 0
-	e.awaitsAnswer = len(e.candidates) == 0 && e.rates != Rates{} && !e.isRefused
-	if e.rates == (Rates{}) || e.isRefused || leavesTests && hasFreeCandidate {
+	withholdsStandby := e.applied != e.choice.Standbys
+	e.awaitsAnswer = (len(e.candidates) == 0 || withholdsStandby) && e.rates != Rates{} && !e.isRefused
+	if e.rates == (Rates{}) || e.isRefused || leavesTests && hasFreeCandidate && !withholdsStandby {
 		return
 	}
 	needsMetered := !hasFreeCandidate && slices.Max(e.rates[:policy.LowestInteractivePriority+1]) > 0

@@ -229,14 +229,15 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 	}
 }
 
-// listUsableStandbys returns the chosen standbys without the silent ones. The chooser cannot withdraw those if all its tunnels are silent.
+// listUsableStandbys returns the chosen standbys that have a recent round trip.
+// The chooser cannot withdraw the others if all its tunnels are silent.
 func (c *Controller) listUsableStandbys(now mesh.Time, e *episode) [mesh.PriorityCount]mesh.Path {
 	tunnels := e.choice.Standbys
 	for priority, tunnel := range tunnels {
 		if tunnel.Site == 0 {
 			continue
 		}
-		if monitor := c.options.Probes.MonitorPath(tunnel); monitor == nil || !hasRecentDelivery(now, monitor) {
+		if monitor := c.options.Probes.MonitorPath(tunnel); monitor == nil || !hasRecentRoundTrip(now, monitor) {
 			tunnels[priority] = mesh.Path{}
 		}
 	}

@@ -37,7 +37,7 @@ func (r receipt) isCurrent(now mesh.Time) bool {
 type exchange struct {
 	answered, down wire.TunnelSet // see wire.StandbyNotice
 	tested         wire.TunnelSet
-	awaitsAnswer   bool // no tunnel is a candidate yet
+	awaitsAnswer   bool // no tunnel is a candidate yet, or a standby lacks a round trip
 
 	sent           wire.StandbyNotice
 	repeatTime     mesh.Time
