@@ -35,11 +35,11 @@ how users still see single flows, and what a table for 2 million flows costs a b
 | Failover of a hundred flows, and of a million (s) | | 0 to 0.2 for both, with standbys | Equal |
 
 A real hub with two cores and three branches took 2 million flows at 100,000 a second, without a drop, in 354 MB (one run). `BenchmarkHubWithManyPeers` opened 2 million from 3,000 sessions
-at 183,000 a second, on five cores that also made the load. It has no routing core and no probes, so the target of 200,000 on eight cores with 3,000 live peers is not shown.
+at 183,000 a second, and at 227,000 when the host was quieter, on five cores that also made the load. It has no routing core and no probes, so the target of 200,000 on eight cores with 3,000 live peers is not shown.
 
 ## One TCP stream on one core
 
-The target is 4.5 Gbit/s, and is missed. The host's noise is about as large as each step, so each row has its own baseline.
+The target is 4.5 Gbit/s. One series of the final code meets it, and one does not. The host's noise is about as large as each step, so each row has its own baseline.
 
 | Step | Gbit/s | `ea1317e` in the same series |
 |---|--:|--:|
@@ -47,9 +47,17 @@ The target is 4.5 Gbit/s, and is missed. The host's noise is about as large as e
 | A batch of one connection's segments tracked as one packet (`de0d65ce`) | 4.0 (3.6 to 4.8); wireguard-go 2.2 | 3.6 |
 | With the standby's hooks | 3.7, and 3.4 in the next series | 3.7 |
 | TCP checksums left to the far kernel (`6ee7266b`) | 4.0 (3.8 to 4.7) | 3.9 (3.3 to 4.3) |
+| The same code on a quieter host (five runs) | 4.9 (4.0 to 5.3) | 4.1 (3.8 to 4.8) |
 
 The last step removes two passes over the data: the sender no longer sums each segment, and the receiver no longer verifies it before coalescing. It applies only to segments that the kernel passed
 without a checksum, so none that a host computed is lost. The cipher is now about 30% of the profile, and most of the rest is the kernel. The next step would be AES-GCM with VAES instructions, which Go's library does not use.
+
+## Costs
+
+- Under a flood of small packets that exceeds its one core, a gateway delivered 224,000 a second against 275,000, with overlapping ranges. The profiles show no new hot spot:
+  reading packets, of which half are then discarded, takes 58% of the core, and took 46% when the scheduler's goroutine competed for it.
+- An idle ping takes 0.70 ms against 0.55. The cause was not found.
+- A flow's first packet has 16 bytes more. At 12,000 new flows a second, which exceeds a declared capacity of 10 Mbit/s, 1% to 2% got no reply, where 0.3 lost none. At 8,000 all got one.
 
 ## Found on the way
 
