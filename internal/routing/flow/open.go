@@ -130,14 +130,14 @@ func (t *Table) decideFlow(now mesh.Time, flow *Flow, kind EventKind) (info Info
 	}
 	class := open.key.class
 	class.MayHaveSecondPath = flow.mayHaveSecondPath
-	decision := t.selectPlacement(now, class, flow.decisionTime, t.updateLiveTime(now, open.holder))
+	decision := t.selectPlacement(now, class, flow.decisionTime, t.updateLiveTime(now, open.key.holder))
 	if open.isQuerying && t.awaitsAnswer(now, flow, decision) {
 		return Info{}, false
 	}
-	if open.holder != nil {
-		if isConfirmed, mustWait := t.confirmHolder(now, open.holder); isConfirmed {
+	if open.key.holder != nil {
+		if isConfirmed, mustWait := t.confirmHolder(now, open.key.holder); isConfirmed {
 			open.key.urgency = mesh.Urgent
-			return t.completeOpen(now, flow, open.holder.Group, Event{Kind: kind, IsRestored: true}, t.getRoundTripAge(now, open.holder)), true
+			return t.completeOpen(now, flow, open.key.holder.Group, Event{Kind: kind, IsRestored: true}, t.getRoundTripAge(now, open.key.holder)), true
 		} else if mustWait {
 			return Info{}, false
 		}

@@ -13,7 +13,6 @@ type pendingOpen struct {
 	key        pendingKey
 	classify   Classifier // may be nil
 	isQuerying bool       // see restore.go
-	holder     *Group     // in which a site holds it, as far as its query has shown
 	mayBeHeld  bool       // its query has ended without the answer of some site
 }
 
@@ -22,11 +21,16 @@ type pendingKey struct {
 	class    pathgroup.Class // without MayHaveSecondPath, which can change meanwhile
 	urgency  mesh.Urgency
 	hasQuery bool
+	holder   *Group // in which a site holds them, as far as their queries have shown
 }
 
 type pendingQueue struct {
 	key   pendingKey
-	flows []*Flow // oldest first; may contain flows that are no longer pending
+	flows []*Flow // oldest first; may contain flows that are no longer pending, or have another key
+}
+
+func (q *pendingQueue) hasFlow(flow *Flow) bool {
+	return flow.pending != nil && flow.pending.key == q.key
 }
 
 type pendingFlows struct {
@@ -60,7 +64,7 @@ func (p *pendingFlows) addFlow(flow *Flow) {
 		p.queueByKey[key], p.queues = queue, append(p.queues, queue)
 	}
 	if len(queue.flows) > 2*len(p.byID)+workLimit {
-		queue.flows = slices.DeleteFunc(queue.flows, func(queued *Flow) bool { return queued.pending == nil })
+		queue.flows = slices.DeleteFunc(queue.flows, func(queued *Flow) bool { return !queue.hasFlow(queued) })
 	}
 	queue.flows = append(queue.flows, flow)
 }
@@ -82,10 +86,12 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 	t.retryClasses(now)
 	budget := workLimit
-	t.pending.queues = slices.DeleteFunc(t.pending.queues, func(queue *pendingQueue) bool {
-		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0]); budget-- {
+	for index := 0; index < len(t.pending.queues); index++ { // A retry can add a queue.
+		for queue := t.pending.queues[index]; budget > 0 && len(queue.flows) > 0 && t.retryFirstFlow(now, queue); budget-- {
 			popFront(&queue.flows)
 		}
+	}
+	t.pending.queues = slices.DeleteFunc(t.pending.queues, func(queue *pendingQueue) bool {
 		if len(queue.flows) == 0 {
 			delete(t.pending.queueByKey, queue.key)
 		}
@@ -96,13 +102,13 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 }
 
-// retryFlow reports whether flow leaves its pending queue.
-func (t *Table) retryFlow(now mesh.Time, flow *Flow) bool {
-	if flow.pending == nil {
-		return true
+// retryFirstFlow reports whether the first flow of queue leaves it.
+func (t *Table) retryFirstFlow(now mesh.Time, queue *pendingQueue) bool {
+	flow := queue.flows[0]
+	if queue.hasFlow(flow) {
+		t.decideFlow(now, flow, EventDecided)
 	}
-	_, isDecided := t.decideFlow(now, flow, EventDecided)
-	return isDecided
+	return !queue.hasFlow(flow)
 }
 
 // reclassifyFlows rebuilds the pending queues, so that the version which places a flow has also chosen its policy and destination.
@@ -112,7 +118,7 @@ func (t *Table) reclassifyFlows(now mesh.Time) {
 	clear(t.pending.queueByKey)
 	for _, queue := range queues {
 		for _, flow := range queue.flows {
-			if flow.pending != nil {
+			if queue.hasFlow(flow) {
 				t.reclassifyFlow(now, flow)
 				t.pending.addFlow(flow)
 			}

@@ -55,7 +55,7 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	if t.setHolder(now, flow, getGroup(group)) {
 		mustWait = false
 		if t.groups.TestPaths(now, group) == nil {
-			flow.pending.holder.testTime = now
+			flow.pending.key.holder.testTime = now
 		}
 	}
 	for _, site := range sites {
@@ -65,7 +65,7 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 		return true
 	}
 	t.groups.EndQuery(now, key)
-	flow.pending.mayBeHeld = len(sites) > 0 || flow.pending.holder != nil
+	flow.pending.mayBeHeld = len(sites) > 0 || flow.pending.key.holder != nil
 	return flow.pending.isQuerying
 }
 
@@ -103,7 +103,7 @@ func (t *Table) handleAnswer(now mesh.Time, answer *pathgroup.Answer, group *Gro
 	case t.setHolder(now, flow, group) && !answer.IsIncomplete && !answer.IsUnconfirmed && (!answer.HasLostState || group.Destination.Service == 0):
 		t.addArrival(now, arrival{kind: arrivalAnswer, flow: flow, group: group})
 	default:
-		flow.pending.isQuerying, flow.pending.mayBeHeld = false, answer.IsIncomplete || flow.pending.holder != nil
+		flow.pending.isQuerying, flow.pending.mayBeHeld = false, answer.IsIncomplete || flow.pending.key.holder != nil
 		t.pending.hasBacklog, t.deadline = true, now
 	}
 }
@@ -113,9 +113,10 @@ func (t *Table) setHolder(now mesh.Time, flow *Flow, group *Group) bool {
 	if group == nil || !group.IsOwned || !group.isRestored {
 		return false
 	}
-	if flow.pending.holder != group {
-		flow.pending.holder, flow.pending.key.class.FormerSite = group, group.Site()
+	if flow.pending.key.holder != group {
+		flow.pending.key.holder, flow.pending.key.class.FormerSite = group, group.Site()
 		group.testTime, group.liveTime = cmp.Or(group.testTime, now), now
+		t.pending.addFlow(flow)
 	}
 	return true
 }
@@ -140,7 +141,7 @@ func (t *Table) confirmHolder(now mesh.Time, group *Group) (isConfirmed, mustWai
 	if err == nil {
 		group.testTime = now
 	}
-	return err == nil, errors.Is(err, pathgroup.ErrNoRoundTrip) && now.Sub(group.testTime) < holderTestTimeout
+	return err == nil, errors.Is(err, pathgroup.ErrNoRoundTrip) && now.Sub(max(group.testTime, t.catchUpTime)) < holderTestTimeout
 }
 
 // getRoundTripAge returns the age of the oldest of the last round trips on the paths of group.
@@ -156,9 +157,11 @@ func (t *Table) restoreFlow(now mesh.Time, flow *Flow, group *Group) {
 	if flow.pending == nil {
 		return
 	}
-	flow.pending.isQuerying, flow.pending.holder, t.pending.hasBacklog = false, nil, true
+	flow.pending.isQuerying, flow.pending.key.holder, t.pending.hasBacklog = false, nil, true
 	if !group.IsClosed() && t.findActiveDenial(flow) == nil {
 		flow.pending.key.urgency = mesh.Urgent
 		t.completeOpen(now, flow, group.Group, Event{Kind: EventDecided, IsRestored: true}, 0)
+	} else {
+		t.pending.addFlow(flow)
 	}
 }
