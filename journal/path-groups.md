@@ -18,7 +18,7 @@ The package comments have the rules. These are the choices, with the alternative
 | After a reboot | The remote sites return their mirrors, and the owner adopts them under their labels. A query by tuple then finds a connection's group | Queries alone: a download whose path dies during the reboot never shows a packet, so nobody would move it |
 | Labels across reboots | A random start. A mirror with a higher epoch is returned, and the owner skips past it | A boot nonce in each record, which packets cannot carry anyway |
 | Epoch | 8 bits everywhere, by the same repair | 32 bits in records, which a mirror built from packets cannot extend |
-| Late records | An update older than the last removal creates nothing, and is deferred | Tombstones: 700,000 of them at 72,000 closes a second |
+| Late records | An update older than the last removal creates nothing, and is deferred. A member's tombstone delays that rule by 1 s | Tombstones alone: 700,000 at 72,000 closes a second. None: in `main-job-busy`, jitter deferred 90% of a busy site's joins in every round |
 | A new version | It suspends joins, but a placement on the same paths reuses the group. A member carries its own version | A group for each version: 332 instead of 253 groups, and twice the group moves (below) |
 | Rates | Each end measures or sums them | A rate in the group's record, which every join would change |
 | A split | The child copies its parent until both it and the flow are acknowledged | At once: a move of the parent can overtake the split, and the far end then goes there and back |

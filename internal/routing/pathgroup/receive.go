@@ -22,8 +22,8 @@ type siteState struct {
 
 	processNonce    uint64    // of the sequence numbers of its updates; 0 until the first
 	nextRestartTime mesh.Time // before which an update with another nonce is dropped
-	// removalSequence is the highest sequence number of an update that removed a mirror or a member. An older update
-	// creates neither, because it could revive what was removed. Its record is deferred, so no tombstones are needed.
+	// removalSequence is the highest sequence number of an update that removed a mirror, or a member whose tombstone has
+	// expired. An older update creates neither, because it could revive what was removed. Its record is deferred.
 	removalSequence  uint64
 	orphanExpiryTime mesh.Time // of the members that it has not sent again since its restart
 	orphanCount      int       // of those members
@@ -173,7 +173,7 @@ func (t *Table) applyRecord(now mesh.Time, site mesh.SiteID, sequence uint64, re
 			t.closeGroup(now, mirror, CauseClosed)
 		}
 	case wire.RecordLeave:
-		state.removalSequence = max(state.removalSequence, sequence)
+		t.addTombstone(now, site, MemberID(record.MemberID), sequence)
 		if member := t.inboundMembers.findMember(memberKey{site, MemberID(record.MemberID)}); member != nil {
 			t.dropMember(now, member, CauseClosed)
 		}
@@ -246,7 +246,7 @@ func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, reco
 	switch {
 	case member != nil && sequence < member.recordSequence:
 		return true
-	case mirror == nil || record.Member.IsForwarded && parent == nil || member == nil && sequence < state.removalSequence:
+	case mirror == nil || record.Member.IsForwarded && parent == nil || member == nil && t.mayHaveEnded(site, MemberID(record.MemberID), sequence):
 		return false
 	case parent != nil && parent.Epoch.IsAfter(mirror.Epoch) && (member == nil || member.group != mirror):
 		return false // The flow has followed a move of its parent, and the child's copy of that move is still in flight.

@@ -400,3 +400,25 @@ func TestOneSiteReturnsABoundedNumberOfGroups(t *testing.T) {
 		t.Errorf("the owner has adopted %d groups, expected some, and room below %d for other sites", count, maxGroups)
 	}
 }
+
+func TestReorderedLeavesDoNotDelayTheJoinsOfOtherMembers(t *testing.T) {
+	const burstSize = 500
+	f := newFixture(t)
+	group := f.openFlow()
+	f.Jitter = 5 * time.Millisecond
+	var previous []*pathgroup.Member
+	for round := range 10 {
+		f.Run(100 * time.Millisecond)
+		var members []*pathgroup.Member
+		for index := range burstSize {
+			if members = append(members, f.addMember(group, 2+round*burstSize+index)); round > 0 {
+				f.owner.Table.RemoveMember(f.Now, previous[index], pathgroup.CauseClosed)
+			}
+		}
+		f.Run(200 * time.Millisecond)
+		if _, count := f.remote.Table.CountMembers(); count != 1+burstSize {
+			t.Fatalf("the remote site has %d members in round %d, expected %d", count, round, 1+burstSize)
+		}
+		previous = members
+	}
+}
