@@ -24,7 +24,7 @@ const (
 	saturationTimeout = 7 * time.Second
 	// Its rate is its capacity once the signs span minSaturationDuration. One burst, such as a slow start, spans less.
 	minSaturationDuration = 500 * time.Millisecond
-	// MinTransferRate, and one in maxTransferCount of their path's rate, is the least that transfers have.
+	// MinTransferRate is the lowest rate of a transfer, which also has at least 1/maxTransferCount of its path's rate.
 	MinTransferRate  = 64 * units.Kbit
 	maxTransferCount = 32
 	// spreadInterval separates the moves of transfers off one path, so that each sees the rate that the previous one has reached.
