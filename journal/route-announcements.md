@@ -75,6 +75,9 @@ Three random seeds broke its limits at first. In two, links were overloaded, and
 In seed 930024 a region's trunk passed a probe now and then, but no update. Its branches took their relay for reachable, and a route did not reach a neighbor in the same region for 30 s.
 A link now counts only while it answers, and one fallback is drawn from the region. A first announcement also took three trips on each link instead of one, because an empty database's cursor looked like an unknown one.
 
+Of 36 further seeds, 931011 found an older fault. A reply to a hello, which stated no hold, was overtaken by the hello that took the link up. The relay then dropped a link that
+the branch believed it held, and nothing would have renewed it. A hello with a lower serial number is now ignored.
+
 ## What stands in the way
 
 - A Flow API client's packets cause no notice, so its withdrawals wait for the batch. Without any relay, a branch has about eight links, and so a multiple of the traffic; that was not measured.

@@ -26,6 +26,8 @@ const (
 	maxRetryInterval = 30 * time.Second
 	// minOutageDuration exceeds the exchange of hellos, so that those which start a link do not abandon its first transfer.
 	minOutageDuration = time.Second
+	// After maxReorderTime, a lower serial number is that of a new process whose restart the transport has not seen.
+	maxReorderTime = 30 * time.Second
 	// stallTimeout covers several retransmissions.
 	stallTimeout = 2 * time.Second
 	// timerResolution lets the deadlines of a relay's links share wake-ups.
@@ -59,7 +61,10 @@ type link struct {
 	isReachable             bool   // at the last review of a link with a localHold
 	helloSerial             uint64 // Speaker.lastSerial at the neighbor's last hello
 
-	remoteSegments []mesh.SegmentID // those that the neighbor needs
+	// These are of the neighbor's newest hello. The serial number is 0 after its restart.
+	remoteSerial    uint64
+	remoteHelloTime mesh.Time
+	remoteSegments  []mesh.SegmentID // those that the neighbor needs
 
 	hello retryTimer
 	// waitTime is when the oldest hello or update since the neighbor's last answer left, or 0.
@@ -112,8 +117,10 @@ func (s *Speaker) scheduleHello(now mesh.Time, l *link) {
 
 // HandlePeerRestart subscribes again at a neighbor whose new process knows no links.
 func (s *Speaker) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
-	if l := s.linkBySite[site]; l != nil && l.localHold != holdNone {
-		s.scheduleHello(now, l)
+	if l := s.linkBySite[site]; l != nil {
+		if l.remoteSerial = 0; l.localHold != holdNone {
+			s.scheduleHello(now, l)
+		}
 	}
 }
 
@@ -153,6 +160,11 @@ func (s *Speaker) HandleMessage(now mesh.Time, site mesh.SiteID, data []byte) {
 }
 
 func (s *Speaker) handleHello(now mesh.Time, l *link, hello *message) {
+	// An overtaken hello could end a link that the neighbor has taken up since, and that it would never renew.
+	if hello.serial <= l.remoteSerial && now.Sub(l.remoteHelloTime) < maxReorderTime {
+		return
+	}
+	l.remoteSerial, l.remoteHelloTime = hello.serial, now
 	l.remoteHold, l.remoteHoldExpiry, l.helloSerial = hello.hold, now.Add(temporaryHoldDuration), s.lastSerial
 	if hello.epoch != l.remoteEpoch {
 		l.resetCursor(hello.epoch)

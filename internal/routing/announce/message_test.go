@@ -176,3 +176,19 @@ func TestOneUpdateCostsABoundedNumberOfSignatures(t *testing.T) {
 		t.Errorf("%d records with the first summary at index %d, expected %d and %d", len(records), index, siteCount, maxSignedRecordCount)
 	}
 }
+
+func TestOvertakenHelloDoesNotEndALink(t *testing.T) {
+	active := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=100.0.0.0/8")
+	s := New(1, Options{
+		Site: 1, Config: active, RIB: rib.New(active), Network: new(answerNetwork), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
+	})
+	overtaken := (&message{messageType: messageHello, serial: 1, epoch: 1, isReply: true}).encode()
+	s.HandleMessage(1, 7, (&message{messageType: messageHello, serial: 2, epoch: 1, hold: holdPermanent}).encode())
+	if s.HandleMessage(2, 7, overtaken); s.linkBySite[7].remoteHold != holdPermanent {
+		t.Error("the earlier hello has replaced the later one's hold")
+	}
+	s.HandlePeerRestart(3, 7)
+	if s.HandleMessage(4, 7, overtaken); s.linkBySite[7].remoteHold != holdNone {
+		t.Error("the hello of a new process was ignored")
+	}
+}
