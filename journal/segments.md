@@ -49,6 +49,7 @@ The permission is an explicit field of the first matching policy. Otherwise any 
 |---|---|
 | A restarting gateway, while it caught up, removed its rules for tracked connections. A server's reply then reached the host, which reset the connection. The first test passed because its transfer began after the restart | The guard file lists what is tracked, and those packets are dropped meanwhile. The test keeps data in flight |
 | `nft` could not load the table that it had printed, because a connection's port has no type without `meta l4proto` | The rules match that, and accept related ICMP errors separately |
+| With the rules deleted at a service's site, an ICMP error about a guest's shared connection reached another segment: the filter accepted any such error. Seed 1 missed it, and seed 2 found it in one run of two | Those errors are checked by interface too. The test always has that fault, without the ICMP rate limit, which hid it: the old code then failed with both seeds |
 | By reading: the adapter for release 0.3 would have stripped the segment from a packet to such a site | It handles only the default segment |
 
 An independent, model-made review found that a stored segment ID outlasted a restore from a backup that had given it to another name, that ARP answered for other segments' addresses, and that other sites

@@ -201,7 +201,9 @@ func (b *rulesetBuilder) addSegmentOutputRules() {
 			b.addRule(unmarked, f.matchICMPType(messageType), discardPacket)
 		}
 		b.addRule(unmarked, matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), acceptPacket)
-		b.addRule(output, matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), b.matchSharedConnection(), acceptPacket)
+		// An error about the reply of a shared service has the client's mark, and goes to the service.
+		b.addRule(output, matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), b.matchSharedConnection(), matchDirection(expr.CtDirOriginal),
+			goToChain(&nftables.Chain{Name: serviceSideChainName}))
 	}
 	for _, match := range listLinkProtocols(sourcePortOffset) {
 		b.addRule(unmarked, match, acceptPacket)

@@ -143,9 +143,11 @@ func (b *rulesetBuilder) addMasquerade(chainName string, match clause) {
 	b.addRule(nat, match, clause{&expr.Masq{}})
 }
 
+const serviceSideChainName = "to_shared_service"
+
 // addServiceSideChain returns a chain that accepts a packet whose other interface is a LAN of the service's segment, and drops any other.
 func (b *rulesetBuilder) addServiceSideChain() *nftables.Chain {
-	chain := b.addNamedChain("to_shared_service")
+	chain := b.addNamedChain(serviceSideChainName)
 	for _, export := range b.spec.Exports {
 		for f := range iterateFamilies {
 			toService := matchConnection(f.connectionDestination, b.addSet(f, fmt.Sprint("exported_", export.Segment), newMembers(export.Prefixes)))

@@ -105,6 +105,9 @@ func TestSharedServiceAcrossSegments(t *testing.T) {
 			connections[fmt.Sprint(client, " tills")] = client.waitForName("192.168.77.1", sharedPort, 0, "tills 10.0.5.1")
 		}
 	}
+	// The service's full-sized replies need the gateway's ICMP errors.
+	m.server.gateway.runScript("ip link set dev guest mtu 1300")
+	m.findHost("guest", serverSite).runScript("ip link set dev lan mtu 1300")
 	m.checkTransfersOutlastRestart(m.server, slices.Collect(maps.Values(connections)))
 	for _, site := range []*testSite{m.server, m.client} {
 		if line, _ := m.findHost("guest", site.id).fetchName(sharedIPv4, privatePort, 0); line != "" {
@@ -170,6 +173,22 @@ func TestSegmentIsAddedToARunningMesh(t *testing.T) {
 	if m.sites[privateOnlySite].gateway.tryScript("ip link show dev pmseg1") {
 		t.Error("a site without the segment has its device")
 	}
+
+	// A route of the segment's import table works in that segment alone, although the main table lacks it.
+	const learnedAddress = "10.64.0.2"
+	m.submitEdit(m.client, "site set site-3 segments.iot.permitted_prefixes=10.64.0.0/16")
+	m.server.settings["routes"] = "{segments: {iot: {import_table: 110}}}"
+	m.writeSettings(m.server)
+	_ = m.server.daemon.command.Process.Signal(syscall.SIGHUP)
+	for _, host := range []*namespace{server.namespace, m.server.host} {
+		host.runScript("ip address add %s/32 dev lo", learnedAddress)
+	}
+	m.server.gateway.runScript("ip route add 10.64.0.0/24 via 10.0.3.2 dev iot table 110")
+	client.waitForName(learnedAddress, privatePort, 0, "iot 10.0.6.2")
+	if line, _ := m.client.host.fetchName(learnedAddress, privatePort, 0); line != "" {
+		t.Errorf("the default segment reached %q by a learned route of another", line)
+	}
+
 	m.submitEdit(m.client, "policy rollback 1 --allow removed-prefixes")
 	waitUntil(t, "the removal of the segment's device", func() bool { return !m.client.gateway.tryScript("ip link show dev pmseg1") })
 	if line, _ := client.fetchName(serverIPv4, privatePort, 0); line != "" {
@@ -332,6 +351,13 @@ func TestNoPacketCrossesSegmentsUnderRandomFaults(t *testing.T) {
 			m.checkCapture(host, capture)
 		}
 	}
+	// At the service's site the filter alone must also keep the errors about shared connections apart.
+	// Without a rate limit every packet elicits its error, and not only the first of a round.
+	m.checkReachability()
+	m.server.gateway.runScript("echo 0 | tee /proc/sys/net/ipv4/icmp_ratemask /proc/sys/net/ipv6/icmp/ratelimit")
+	_ = m.server.daemon.stopWithSignal(os.Kill)
+	m.server.gateway.runScript("%s; sleep 1.5", deleteRoutingLayer)
+	m.startDaemon(m.server)
 
 	// The captures would have seen a packet: each sees those of its own segment, and the service's host those of all.
 	for host, capture := range captures {
