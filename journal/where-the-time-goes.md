@@ -37,7 +37,7 @@ The column of `ea1317e` comes from the former script. The simulated column leave
 | A branch's control traffic, kbit/s | 183 | 180 to 181 | |
 
 **What stands in the way.** Gateways still sleep for about 80% of a failover, and 95% of the avoidable time is spent on the dead path. Half of the gateways have moved a first flow 0.44 to 0.66 s after the fault:
-that is detection by probes, and a round of [grants](grants.md). Standbys and suspicion from the data stream are meant to remove both. Of the critical flows' avoidable time, a third is the wait for a new flow's
+that is detection by probes, and a round of [grants](grants.md). [Standbys](standby.md) have since shortened both. Of the critical flows' avoidable time, a third is the wait for a new flow's
 synchronous write, which [path groups](path-groups.md) remove. With real processes the limit is the busiest hub, which does not keep up with its own trunk's failure.
 
 Two runs of 310 real processes on ten cores, beside other jobs, were not valid: the gateways waited for the disk in one and for a core in the other.

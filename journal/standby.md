@@ -1,0 +1,83 @@
+# Standbys
+
+[The design page](../docs/design/standby.md) has the rules. All figures are simulated unless they say otherwise.
+
+## Result
+
+`pathmesh-lab run main-job --simulate --seed N`, 3,000 gateways, no violation. Times are in ms.
+
+| | `76ca621d`, three seeds | Seed 103 | Seed 105 | Target |
+|---|--:|--:|--:|--:|
+| First trunk: recovery of all flows, p50 / p99 | 453 to 492 / 1,009 to 1,059 | 53 / 277 | 53 / 336 | 150 / 600 |
+| Busiest trunk | 535 to 584 / 1,075 to 1,116 | **257 / 620** | **257 / 717** | 150 / 600 |
+| Priorities 2 and 3, p99: first trunk, busiest trunk | 874 to 1,142 | 137, **358** | 211, **306** | 300 |
+| Avoidable time of all flows, % | 0.283 to 0.292 | 0.118 | **0.128** | 0.12 |
+| Of critical flows | 0.056 to 0.059 | **0.043** | **0.043** | 0.02 |
+| Overload after the busiest trunk fails | 0 | 160 | 190 | 500 |
+
+Bold figures miss their target. Seeds 103 and 105 are of `d1d56262`, which also has path groups and other changes since `76ca621d`.
+Seed 101 ran only before that commit, while the model let a hub resend without the real forwarder's limit: 120 / 328 and 212 / 637, 392 and 346, 0.099% and 0.042%, and 20 ms of overload.
+A flow that its copies keep within its SLA is in no percentile.
+
+**What stands in the way.**
+
+- *The busiest trunk.* Its load nearly equals what the other two can spare, and the hub does not know how that divides. It admits a window, waits about 150 ms for the queues to respond, and needs
+  four such rounds, of which the interactive flows take two or three. Only a capacity that is known beforehand would save them.
+- *Critical flows.* Their second paths already hide a trunk's failure. On seed 2, 345 of their 347 avoidable seconds were the dark data center: its flows change site about 150 ms after
+  `failover_delay`, because that counts from the first unanswered test of every path. No standby can lead to another site.
+
+**Where capacity is short** (`--scale 0.03 --hub-load 3000`), on seeds 101, 103 and 105:
+
+| | `--disable standby` | With standbys |
+|---|--:|--:|
+| `main-job`: avoidable time of all flows, % | 0.69, 0.37, 1.48 | 0.99, 0.14, 1.14 |
+| Of critical flows | 0.051, 0.049, 0.067 | 0.096, 0.039, 0.078 |
+| Overload after the busiest trunk fails, s | 2.1, 0.1, 2.2 | 1.8, 0.2, 5.9 |
+| `herd`: avoidable time, % | 1.41, 0.20, 1.17 | 1.45, 0.20, 0.59 |
+| Its overload, s | 43, 12, 32 | 45, 9, 28 |
+
+So the gain there is small, and critical flows do worse on two of three seeds. Standbys halve the time on the dead path, but most of the time is spent under rate limits afterwards.
+On seed 101 the first two windows overloaded the small trunk before its queue was seen. Copies are never withdrawn from a growing queue, which is the next thing to try.
+Six tuning seeds, before the model limited resends, had looked better: a mean of 0.37% against 0.67%. Copies alone, before the moves followed them, took seeds 2 and 4 from 0.76% and 0.54% to 0.43% and 0.15%.
+
+**Real packets.** Fourteen sites in network namespaces, the default policy, and two silent failures 15 s apart, each of the line in use. One run, with three flows of each kind:
+
+| | First failure | Second failure |
+|---|--:|--:|
+| Longest stall of an interactive TCP session, ms | 173 | 166 |
+| Of a download | 292 | 161 |
+| Packets that a call lost, of 2,000 | 0 | 0 |
+
+Downloads also stall for 240 to 370 ms between the failures, behind the lines' 200 ms buffers. An earlier build, with a longer resend, stalled them for up to 453 ms at a failure.
+
+**A healthy day** (`veltora --scale 0.03`, seeds 2 and 4, without and with standbys): 2 and 3 moves, 164.0 and 164.4 kbit/s of control traffic, 0.679% and 0.682% of a core, 0.2 and 0.8 MB on metered uplinks.
+
+**The suite**, with 40 gateways and one tuning seed of its 23 families, before the model limited resends: the score of all flows fell from 0.575 to 0.445, and that of critical flows stayed at 0.089.
+`hard-failure` fell from 0.74 to 0.35, `second-fault` from 2.8 to 1.6, `triple-failure` from 1.4 to 0.55, and `flapping` from 0.24 to 0.08.
+On four seeds of `bufferbloat`, `hidden-policer` and `futile-degradation`, where no path dies, metered data rose from 14 to 20 MB a run, and the critical score by a factor of 1.5 [0.9, 3.1].
+In the one run that was examined, the cause was more moves, and not the copies.
+
+## Decisions
+
+| Decision | Why |
+|---|---|
+| A standby is chosen at the suspicion, and not kept for each group | One that is chosen beforehand needs probes and records on a healthy day, and cannot know which of a hub's uplinks will have room. The price is that a branch waits for its hub's notice |
+| One end chooses for both | The hub's notice is then the grant, so no request is needed |
+| The flows move to the uplink that has their copies | Otherwise the hub counts their load twice, and the move draws again |
+| A silent link makes its idle paths suspect too | New flows started on them. The first trunk's p99 fell from 535 to 232 ms, on seed 2 at full size |
+| Refused copies keep lower priorities off their uplink, in all shards | The shard that ticked first filled the window. At scale 0.25, the interactive p99 fell from between 420 and 1,710 ms to between 259 and 371 |
+| No doubled window for interactive flows | It gained a third on three seeds of four. On the fourth it sent 638 flows to the small trunk, and avoidable time rose from 0.94% to 1.72% |
+| The resend reaches back by the standby's round trip at most | On a line with a full buffer, the path's own round trip resent 200 ms of packets that had arrived, ahead of those that had not |
+
+## What the checker found
+
+| Run | Fault | Fix |
+|---|---|---|
+| Random seed 930005 | An end whose chooser was silent kept its standby, and gave it to later flows (P4) | A standby needs a round trip in the last 9 s |
+| Random seed 85 | A notice that was 15 s late made its tunnel look fresh (P4) | That round trip must be one's own |
+| Random seed 930084 | A gateway with an old disk copied flows under an old policy | None while catching up |
+| `late-hosts` | A reordered notice started an ended episode again with the previous standby (P5) | The newest send time outlasts the episode |
+
+## Not built
+
+Retransmission and parity for loss without a silence, relayed standbys, and the withdrawal of copies. The resend's gain was not measured alone.
