@@ -87,7 +87,7 @@ the branch believed it held, and nothing would have renewed it. A hello with a l
   The lab's simulator has both, but was not run with 100,000 routes, and its flows do not go to learned prefixes.
 - The stored routes lag: the copy in the runtime directory by about 0.3 s, and that on disk by 5 s, or by two minutes under constant change of 100,000 routes.
   After a restart or a reboot, a gateway uses that older state until a neighbor answers, and may close a flow that it considers misrouted meanwhile.
-- There is no limit on the routes of all sites together, other than 100,000 for each permitted site. A receiver checks that for each segment alone.
+- There is no limit on the routes of all sites together, other than 100,000 for each permitted site. A receiver allows twice that over all segments.
 
 ## Independent, model-made review
 

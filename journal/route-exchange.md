@@ -54,6 +54,6 @@ After a withdrawal at each data center, 0 of 150 connections failed, against 99 
 ## What stands in the way
 
 - The exported routes lead to the device, so a restart that does not keep it withdraws them, and OSPF may take 5 s to originate them again.
-- A large mesh finds a quiet site's death late. A relay's report could order the checks.
+- A large mesh finds a quiet site's death late, and so does a gateway that has lost all but one neighbor: five minutes for 3,000 quiet sites. A relay's report could order the checks.
 - The export carries no preference or cost, so two data centers that both reach a site look equal to the backbone.
 - A prefix with several routes in the import table still costs a reading of the table.

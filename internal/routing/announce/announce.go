@@ -21,7 +21,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
-// MaxRouteCount is the number of routes that one site may announce, in all segments together. A receiver checks each segment alone.
+// MaxRouteCount is the number of routes that one site may announce, in all segments together.
 const MaxRouteCount = 100_000
 
 // Network reaches other gateways. See package transport for the methods that send.
@@ -193,7 +193,7 @@ func (s *Speaker) applyRecord(received record, source mesh.SiteID) (needed reque
 		received.routes = current.routes.Toggle(toBase.Toggle(received.routes))
 	}
 	statement := encodeStatement(s.config.MeshID, received.origin, received.sequence, received.routes)
-	if received.routes.Len() > MaxRouteCount || !site.PublicKey.Verify(statement, received.signature[:]) {
+	if s.exceedsRouteLimit(&received) || !site.PublicKey.Verify(statement, received.signature[:]) {
 		// The sender may know another key of the site. If a delta failed, only the whole set shows that its base was not the cause.
 		s.counters.RejectedAnnouncements++
 		s.hasGaps = true
@@ -204,6 +204,18 @@ func (s *Speaker) applyRecord(received record, source mesh.SiteID) (needed reque
 		s.origin.lastSequence, s.origin.deadline = max(s.origin.lastSequence, received.sequence), s.startTime
 	}
 	return needed, false
+}
+
+// exceedsRouteLimit takes a record with the whole set. It allows a site twice the limit in
+// total, because the announcement of a segment that has lost routes may follow that of one that has gained them.
+func (s *Speaker) exceedsRouteLimit(received *record) bool {
+	routeCount, otherCount := received.routes.Len(), 0
+	for _, segment := range rib.ListSegments(s.config, received.origin.Site) {
+		if segment != received.origin.Segment {
+			otherCount += s.database.getRoutes(rib.Origin{Site: received.origin.Site, Segment: segment}).Len()
+		}
+	}
+	return routeCount > MaxRouteCount || routeCount+otherCount > 2*MaxRouteCount
 }
 
 // installAnnouncement takes a verified record with the whole set.

@@ -192,3 +192,22 @@ func TestOvertakenHelloDoesNotEndALink(t *testing.T) {
 		t.Error("the hello of a new process was ignored")
 	}
 }
+
+func TestRouteLimitCoversAllSegmentsOfASite(t *testing.T) {
+	active := configtest.ApplyText(t, configtest.NewWithSegments(t, 7), "update site site-6 permitted_prefixes=100.0.0.0/8 "+
+		"segments.cards.permitted_prefixes=100.0.0.0/8 segments.guest.permitted_prefixes=100.0.0.0/8")
+	prefixes := make([]netip.Prefix, MaxRouteCount)
+	for index := range prefixes {
+		prefixes[index] = netip.PrefixFrom(netip.AddrFrom4([4]byte{100, byte(index >> 16), byte(index >> 8), byte(index)}), 32)
+	}
+	routes := rib.NewSet(prefixes...)
+	s := New(1, Options{Site: 7, Config: active, RIB: rib.NewForSite(active, 7), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
+	for segment := range mesh.SegmentID(3) {
+		signed := record{origin: rib.Origin{Site: 6, Segment: segment}, sequence: 1, form: formFull, routes: routes}
+		copy(signed.signature[:], ed25519.Sign(configtest.SiteKey(6).SigningKey(), encodeStatement(active.MeshID, signed.origin, 1, routes)))
+		s.applyRecord(signed, 1)
+	}
+	if len(s.database.entries) != 2 || s.counters.RejectedAnnouncements != 1 {
+		t.Errorf("%d announcements and %d rejections, expected 2 and 1", len(s.database.entries), s.counters.RejectedAnnouncements)
+	}
+}
