@@ -26,3 +26,18 @@ None of the alternatives was built, so this table has reasons and no figures.
 | A first packet to a shared address asked for its initiator, but took no mirror. The answer overtook a delayed binding, so the reply opened a local group and bound the tuple. The owner then closed its client's flow as superseded | The lab's upgrade with real packets, hubs first: 4 flows in one run | Such a packet takes the mirror of its own paths too |
 | One sweep closed all of those mirrors, however young | Reading, after that | Their label has the number of a 5 s period |
 | A query to a site that nobody probed never got a path, in a pair of version 4 | Upgrading both ends at once | The forwarder's query starts a search |
+| A binding for a silent peer waited out its 5 s timeout after the path had recovered | The simulator with every session at version 3: 12 of 12 seeds violated a promise, from this and the next two faults | A recovered path repeats it at once, as the table does |
+| A service flow that changed its site stayed bound at the former one | The same runs | The former site gets a close |
+| After a reboot, a tuple waited for a peer to say that it has no orphans, which version 3 cannot say | The same runs | The adapter says it, once the peer's restoration is complete |
+
+With those fixes, 15 of 16 seeds passed. Seed 115 failed with version 4 too: a reopened tuple waits for its service's `failover_delay`, which the checker now allows.
+
+## Measurements
+
+The forwarder's benchmarks with real packets, at `be1672c2`. These are single runs on 5 cores of a loaded machine, so they show only the order of magnitude.
+
+| Client, server | First answer at 25,000 new flows a second, median and 99th percentile | One TCP stream (wireguard-go in the same run) |
+|---|---|---|
+| 0.3, 0.3 | 6.0 ms, 24 ms | 2.72 Gbit/s (2.95) |
+| 0.3, new | 7.5 ms, 32 ms | 3.13 Gbit/s (2.80) |
+| new, 0.3 | 5.1 ms, 167 ms | 2.62 Gbit/s (2.57) |
