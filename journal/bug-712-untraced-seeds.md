@@ -14,4 +14,4 @@ Both builds ran 198 of these seeds: `ea1317e` failed 2 of them, and this build 4
 It now waits 150 ms for a preferred one, which fixed 930090, 930369 and 930040. In 930159 and 930013 the preferred tunnel answers later still. The restoration of 930104 no longer exists.
 930393 and 930132 pass as the test ran them, without random routes. With those, 930132 still failed `failover` at `b33bf99e`, on a congested path that the gateway saw recover. That was not traced.
 
-**Test.** None. The seeds' expected failure passed or failed with any change of timing, so it was deleted.
+**Test.** 930090, 930104 and 930393 are regression seeds. The expected failure passed or failed with any change of timing, so it was deleted.

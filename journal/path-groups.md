@@ -149,8 +149,15 @@ An independent, model-made review read `conntrack`, most of `pathgroup` and the 
 
 Simulated, at 3,000 gateways, `main-job` with seed 101 had 0.259% of avoidable time at `e1d9118b`, and no violation. Seeds 145, 204 and 361 of [offers](offers.md) pass.
 
+`main-job-busy` had 0.112% at `23bd4d18`, and 36 violations. In 16, a hub's move events waited behind those of its mirrors until after a newer version (P2).
+In 20, joins arrived late at the start (P6). A trace of a later build showed reordered leaves deferring them, which tombstones end. At `030e9662` the first 4.5 s have no violation. The whole run was not repeated.
+
+On a shared Xeon, streamed opens rose from 85,000 to 148,000 a second by tuple, and stayed near 170,000 by policy. The target was 300,000.
+The table takes 2.1 µs of each open's 6.7 µs. The rest has not been profiled.
+
 ### Costs
 
 - The summary on disk is gone. So the late cases of bugs 79 and 300 now follow any reboot, and not only a lost disk.
+- A million Flow API flows take 750 MB at the peak instead of 490 MB: each has a `Flow`, a `Member` and a slot in the runtime memory.
 - A group is the unit of pacing and of drift, so flows leave in steps of up to a tenth of a line.
-- A target that dies within a round trip and 250 ms of a move can still be taken. An offer's acknowledgement had narrowed that to half a round trip.
+- A target that dies within a round trip and 250 ms of a move can still be taken. An offer's acknowledgement had narrowed that to half a round trip ([bug 800](bug-800-target-dies-after-a-failover.md)).

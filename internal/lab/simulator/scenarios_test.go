@@ -84,22 +84,25 @@ func compressTimes(s *scenario.Scenario, warmup, duration time.Duration) {
 
 // regressionSeeds have each broken a promise.
 var regressionSeeds = []uint64{
-	5,     // P3: a gateway that heard only handshakes considered itself isolated
-	59,    // P5: an uplink verdict shortened the wait for a failure verdict
-	85,    // P5: a round-trip time longer than the window was taken for a failure
-	92,    // P4: an exhausted probe budget kept the default path from being checked
-	140,   // P6: a destination lacked the binding of a relayed flow
-	144,   // P5: a one-way delay step of 767 ms was taken for a failure
-	243,   // P6: after a short restart, the bindings waited for a probe and then for a whole handshake
-	245,   // P6: a destination kept a stale binding
-	278,   // P6: a relayed path returned late after a restart
-	350,   // P5: the interval between two probes of the peer was taken for silence
-	378,   // P5: a path recovered between the last request of the train and the verdict
-	401,   // P6: a destination lacked the binding of a relayed flow
-	2170,  // failover: without a relay, the destination did not open its NAT
-	11742, // failover: a relay that answered on a forbidden transport got no test on the metered one
-	20236, // failover: a full uplink kept a dead second path from being paused
-	20654, // failover: inbound data postponed the verdict on a path that was dead outbound
+	5,      // P3: a gateway that heard only handshakes considered itself isolated
+	59,     // P5: an uplink verdict shortened the wait for a failure verdict
+	85,     // P5: a round-trip time longer than the window was taken for a failure
+	92,     // P4: an exhausted probe budget kept the default path from being checked
+	140,    // P6: a destination lacked the binding of a relayed flow
+	144,    // P5: a one-way delay step of 767 ms was taken for a failure
+	243,    // P6: after a short restart, the bindings waited for a probe and then for a whole handshake
+	245,    // P6: a destination kept a stale binding
+	278,    // P6: a relayed path returned late after a restart
+	350,    // P5: the interval between two probes of the peer was taken for silence
+	378,    // P5: a path recovered between the last request of the train and the verdict
+	401,    // P6: a destination lacked the binding of a relayed flow
+	2170,   // failover: without a relay, the destination did not open its NAT
+	11742,  // failover: a relay that answered on a forbidden transport got no test on the metered one
+	20236,  // failover: a full uplink kept a dead second path from being paused
+	20654,  // failover: inbound data postponed the verdict on a path that was dead outbound
+	930090, // P4: a flow took a later default path, although the preferred one was about to answer
+	930104, // P5: both ends were killed just after a move
+	930393, // failover: a flow stayed on a dead relayed path
 }
 
 func TestRandomScenariosKeepThePromises(t *testing.T) {
