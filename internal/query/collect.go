@@ -145,6 +145,9 @@ func assignSites(active *config.Config, local mesh.SiteID, hubs []surveyedHub) m
 			collectors = append(collectors, candidate)
 		}
 	}
+	if len(collectors) == 0 { // Rate limits have refused the survey everywhere, also at the local site.
+		return nil
+	}
 	// A split usually follows regions, so the local region is the first to use the quotas.
 	sites := slices.Collect(active.InstalledSites())
 	if localSite := active.Site(local); localSite != nil {

@@ -53,3 +53,17 @@ func TestPreviewNeedsAnOperatorsSignature(t *testing.T) {
 		}
 	}
 }
+
+func TestPreviewsBeyondEveryRateLimitEnd(t *testing.T) {
+	const previewCount = 100
+	network := newTestNetwork(configtest.New(t, 8))
+	var results []*PreviewResult
+	for range previewCount {
+		network.nodes[originSite].CollectPreview(network.now, preview.Request{}, func(result *PreviewResult) { results = append(results, result) })
+	}
+	network.runUntil(t, 5*time.Second, func() bool { return len(results) == previewCount })
+	network.runFor(burstSeconds * time.Second)
+	if count := network.collectPreview(t, configtest.OperatorKey().Public(), configtest.OperatorKey()).Answered.Count(); count != 8 {
+		t.Errorf("%d sites answered after a pause, expected 8", count)
+	}
+}
