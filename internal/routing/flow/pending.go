@@ -86,7 +86,7 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 	t.retryClasses(now)
 	budget := workLimit
-	for index := 0; index < len(t.pending.queues); index++ { // A retry can add a queue.
+	for index := 0; index < len(t.pending.queues); index++ { //nolint:intrange // A retry can add a queue.
 		for queue := t.pending.queues[index]; budget > 0 && len(queue.flows) > 0 && t.retryFirstFlow(now, queue); budget-- {
 			popFront(&queue.flows)
 		}
