@@ -63,7 +63,7 @@ reached the gateway's DHCP and redirects. Those are fixed. It also noted that a 
 
 ## Measurements
 
-[Performance](../docs/performance.md#segments-and-breakout) has the figures. The target was 5% with 128 segments. The medians of one series were within it, and those of another were not (up to 14% more CPU time for small packets); the machine's noise is larger than either.
+[Performance](../docs/performance.md#segments-and-breakout) has the figures. The target was 5% with 128 segments. The medians of one series were within it, and those of two others were not (up to 14% more CPU time for small packets); the machine's noise is larger than either.
 The default segment costs as much as the last, so the likely cost is the filter's four further hooks, in both copies of the table, and not the rules. That was not profiled.
 
 `BenchmarkSegmentEdit`, with 128 segments and 3,000 sites, one run: 29 ms for a prefix, 76 ms for a pass that reads the kernel, and 410 ms for an edit that replaces the filter.
