@@ -69,3 +69,32 @@ func TestFlowFollowsAServiceThatWasCreatedAgainWhileItsDiskWasLost(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, 410, checkRecreatedService(t, false))
 }
+
+// checkSecondReboot silences the site of a tuple after the first reboot, so that two sites hold the tuple in different groups.
+func checkSecondReboot(t *testing.T, hasEdit bool) error {
+	f := newFixture(t)
+	former := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
+	if hasEdit {
+		f.applyEdit("update policy voice priority=2")
+	}
+	setCutOff(former, true)
+	f.owner.Reboot(t)
+	f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(5 * time.Second)
+	f.owner.Reboot(t)
+	setCutOff(former, false)
+	former.IsPaused = true
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(500 * time.Millisecond)
+	former.IsPaused = false
+	f.RunFor(3 * time.Second)
+	return f.checkSite(id, 3-former.Site.ID)
+}
+
+func TestSecondRebootReturnsATupleToItsNewerGroup(t *testing.T) {
+	t.Parallel()
+	if err := checkSecondReboot(t, true); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, 801, checkSecondReboot(t, false))
+}

@@ -157,9 +157,12 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		}
 		var group *Group
 		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
-			if group = t.learnGroup(now, site, &records[index-1]); group != nil {
-				asked.holderSite, asked.holderTime = site, now
-			}
+			group = t.learnGroup(now, site, &records[index-1])
+		}
+		if named := t.FindGroup(now, asked.answer.handle); group != nil && named != nil && group.IsOwned && named.IsOwned && group.Version < named.Version {
+			group = nil // The site was silent after an earlier reboot, and the flow has been placed again since.
+		} else if group != nil {
+			asked.holderSite, asked.holderTime = site, now
 		}
 		asked.unansweredSites = slices.DeleteFunc(asked.unansweredSites, func(other mesh.SiteID) bool { return other == site })
 		state := t.getSiteState(site)
