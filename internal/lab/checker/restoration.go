@@ -108,9 +108,12 @@ func (c *checker) isUnreportedMove(flow *flowLog, index int, peerMove pathEvent)
 // findBindingStates reports whether site may have held a binding of flow when restoration took effect, and whether it may have held none.
 func (c *checker) findBindingStates(flow *flowLog, site mesh.SiteID, restoration history.SiteFlowEvent) (mayBeBound, mayBeUnbound bool) {
 	earliestTime, mayBeUnbound := c.getEffectWindow(flow, restoration).Start, true
+	queryTime := earliestTime - c.model.MeasureRoute(newAlternativeRoute(flow.Source, restoration.Path), earliestTime).Latency()
 	for _, event := range flow.Events {
 		switch {
 		case event.Site != site:
+		case queryTime <= event.Time && event.Time < earliestTime && !event.HasPath() && !c.model.IsRunning(site, event.Time):
+			mayBeUnbound = true // The site stopped while its answer may have been in flight, so mayBeBound stays.
 		case event.Time < earliestTime:
 			mayBeBound, mayBeUnbound = event.HasPath(), !event.HasPath()
 		case !event.HasPath() && c.getEffectWindow(flow, event).Start < restoration.Time:
