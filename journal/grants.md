@@ -121,6 +121,15 @@ The rate of yielding now falls with a queue below 100 ms, to 0.3 of its value. S
 |---|--:|--:|--:|
 | Before | 27.6, 31.2 | 0.0037, 0.079 | 1.61, 1.96 |
 | Slower yielding, and the filter of delay spikes | 14.4, 9.0 | 0.0025, 0.006 | 0.80, 1.23 |
+| **The same, but only while the path shows no loss** | 22.1, 8.4 | 0.0065, 0.0008 | 1.12, 1.14 |
+
+3,000 gateways decided between the last two. There no trunk overflows, and yielding is how flows with a loose loss limit leave the brownout early. The first 60 s, seed 101, one run each, without a violation:
+
+| | Avoidable % of all time | Recovery of all flows, p99 in ms | Swing in % |
+|---|--:|--:|--:|
+| Before | 0.261 | 2,092 | 1.3 |
+| Slower yielding | 0.300 | 3,183 | 1.3 |
+| **Only without loss** | 0.263 | 2,083 | 1.1 |
 
 Yielding at 0.3 of the rate for any queue, alone, took seed 2 from 30.7% to 13.6% and from 1.33% to 0.85%, and changed nothing in seed 4. The overload lasts as long or longer (22 s for 14 s in seed 6), because rate control then holds the large trunk at its capacity.
 

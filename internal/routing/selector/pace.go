@@ -25,7 +25,7 @@ const (
 	// It grows with the excess, up to maxYieldFactor times.
 	yieldRate      = 0.5
 	maxYieldFactor = 3
-	// A queue below fullYieldDelayMs lowers that rate in proportion, down to minYieldFactor. It shows an overload of a few
+	// Without loss, a queue below fullYieldDelayMs lowers that rate in proportion, down to minYieldFactor. It shows an overload of a few
 	// percent, and a larger share of a large trunk's flows would overflow a small one before that could report it.
 	fullYieldDelayMs = 100
 	minYieldFactor   = 0.3
@@ -66,7 +66,10 @@ func (p *Planner) planYield(group *Group, plan *Plan) {
 		p.avoidLowestCost(group, plan)
 	}
 	if len(plan.Targets) > 0 {
-		rate := yieldRate * min(queueMs/limitMs-1, maxYieldFactor) * min(max(queueMs/fullYieldDelayMs, minYieldFactor), 1)
+		rate := yieldRate * min(queueMs/limitMs-1, maxYieldFactor)
+		if group.getCurrent().Estimate.Lower.LossPercent == 0 {
+			rate *= min(max(queueMs/fullYieldDelayMs, minYieldFactor), 1)
+		}
 		plan.Reason, plan.Share = mesh.ReasonCongestion, rate*group.Elapsed.Seconds()
 	}
 }
