@@ -48,3 +48,5 @@ clear it, and the worst estimate won. Now the threads add up their counts for th
 | With the counts of all threads | 1,030, 1,164 | 577 |
 
 The median is slower, because an alternative to a blamed trunk is cleared by the samples of one route, and not by those of a whole uplink.
+
+An independent, model-made review noted two limits. Each thread leaves out its own worst route, which favors clearing an uplink that does lose packets. And a site sends the correction at once only for its first lossy trunk.

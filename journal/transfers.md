@@ -43,4 +43,4 @@ and critical time from 0.55% to 0.46% (simulated, 40 gateways, eight tuning seed
 - A new transfer starts on the lowest cost, and needs 3 to 5 s to leave a throttled line.
 - A Flow API client declares its rates, so a throttled line looks full only if they reach 60% of its stated capacity. The simulator's flows are such clients, so the suite does not test the rest.
 - After a port trial, only a peer's next probe shows that the former port works, so that case is close to its 3 s.
-- Only the gateway that opened a transfer moves it, and it sees no other site's load on the remote uplink.
+- Only the gateway that opened a transfer moves it, and it sees no other site's load on the remote uplink. Such a move asks for no grant, so many branches behind one full trunk may each move a transfer at once. That was not tested.

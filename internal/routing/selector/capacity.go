@@ -100,6 +100,9 @@ func (g *Group) mayHaveCaused(now mesh.Time, cause mesh.Reason) bool {
 
 // watchSaturation updates Timers.SaturationTime.
 func (g *Group) watchSaturation(now mesh.Time) {
+	if now.Sub(g.SaturationTime) >= estimator.WindowDuration {
+		g.SaturationTime = 0 // P4
+	}
 	switch current := g.getCurrent(); {
 	case current.Capacity == 0: // This group does not describe the load.
 	case current.IsSaturated(now):
@@ -149,6 +152,9 @@ func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 	case widest.IsReady(now):
 		p.candidates = append(p.candidates[:0], p.Evaluate(widest, group.Policy))
 		plan.Reason, plan.Targets, plan.OldestTime = mesh.ReasonCongestion, p.candidates, widest.Estimate.OldestTime
+		if group.isAtBottleneck(now) {
+			plan.OldestTime = min(plan.OldestTime, current.Estimate.OldestTime, cmp.Or(group.SaturationTime, now))
+		}
 		plan.Share, plan.MovesFastestFlow, plan.IsOptional = 1, true, true
 		if group.IsRateMeasured && group.FlowCount <= 1 { // Otherwise the flow only gets a group of its own.
 			group.SpreadTime = now

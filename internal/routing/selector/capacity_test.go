@@ -41,6 +41,7 @@ func TestTransferIsJudgedByTheRateThatItsPathDelivers(t *testing.T) {
 		"no bottleneck":       {newPath(mpls, 20, withCapacity(30*units.Mbit, units.Mbit)), newPath(isp, 30, idle), nil, outcome{}},
 		"lossy line":          {newPath(mpls, 30, withCapacity(20*units.Mbit, 2*units.Mbit), withLoss(0.4, 0.9)), newPath(isp, 30, idle), nil, moved},
 		"one burst":           {throttled, newPath(isp, 30, idle), func(g *selector.Group) { g.SaturationTime = 0 }, outcome{}},
+		"expired first sign":  {throttled, newPath(isp, 30, idle), func(g *selector.Group) { g.SaturationTime = subtractAge(time.Minute) }, outcome{}},
 		"narrow target":       {throttled, newPath(isp, 30, withCapacity(units.Mbit, 0)), nil, outcome{}},
 		"saturated target":    {throttled, newPath(isp, 30, idle, withSaturation), nil, outcome{}},
 		"same line":           {throttled, newPath(mesh.Path{Site: 2, Remote: 1}, 30, idle), nil, outcome{}},

@@ -88,7 +88,7 @@ type Timers struct {
 	ExitTime mesh.Time
 	// BlockedTime is since when the policy has forbidden the path, and no other to its site has been ready.
 	BlockedTime mesh.Time
-	// SaturationTime is the first of the present series of Load.SaturationTime, and SpreadTime when a transfer lately left for a wider path.
+	// SaturationTime is the first recent value of Load.SaturationTime, and SpreadTime when a transfer lately left for a wider path.
 	SaturationTime, SpreadTime mesh.Time
 	Outage
 }
