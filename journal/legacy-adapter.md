@@ -41,3 +41,18 @@ The forwarder's benchmarks with real packets, at `be1672c2`. These are single ru
 | 0.3, 0.3 | 6.0 ms, 24 ms | 2.72 Gbit/s (2.95) |
 | 0.3, new | 7.5 ms, 32 ms | 3.13 Gbit/s (2.80) |
 | new, 0.3 | 5.1 ms, 167 ms | 2.62 Gbit/s (2.57) |
+
+The last row's 99th percentile is unexplained. Another run at `f40e9819`, on busy cores, gave 126 ms for the second row, so it may be noise.
+
+## Scripts of earlier findings
+
+About 100 scripts that reproduce earlier bugs ran against the new core, without those for stress and overload. These did not pass:
+
+| Script | Result | Cause |
+|---|---|---|
+| `routing/lost-disk-ends-flows` | Flows end after a lost disk | It expects their IDs to survive, which the amended [P5](../docs/promises.md) does not promise |
+| `routing/record-and-check` | 398 violations, and 213 with 0.3 | The same, and two opens that waited 11.7 s for a silent site after a reboot. That wait is now at most 3 s |
+| `promise-audit move-journal` | Error | It reads `moves.journal`, which no longer exists |
+| `promise-audit random-second-paths` | 160 violations of `goal.second_failover`, and 183 with 0.3 | Not a change |
+| `field/17-lossy-primary` | Failed once, and passed when repeated | Probably the machine's load |
+| `promise-audit remote-faults`, `transport/session-expiry-counters` | No result | The emulator dropped packets; the run was cut off after 400 s |

@@ -109,11 +109,15 @@ func TestUpgradeUnderTrafficResetsNoConnectionAndLiftsNoDenial(t *testing.T) {
 				for _, id := range ids {
 					_ = m.sites[id].daemon.stopWithSignal(syscall.SIGTERM)
 				}
+				connectionsFile := m.sites[ids[0]].directory + "/data/connections.bin"
+				if _, err := os.Stat(connectionsFile); err != nil {
+					t.Fatal("the previous release left no file of connections:", err)
+				}
 				for _, id := range ids { // The second site also reboots, which loses the runtime copy of its files.
 					m.startThisRelease(m.sites[id], index == 1)
 				}
 				traffic.checkFlows(fmt.Sprint("after the upgrade of the sites ", ids), true)
-				if _, err := os.Stat(m.sites[ids[0]].directory + "/data/connections.bin"); err == nil {
+				if _, err := os.Stat(connectionsFile); err == nil {
 					t.Error("the file of connections remains, expected it to be imported once")
 				}
 			}
