@@ -7,8 +7,18 @@ import (
 )
 
 // SetCopyStates sets what the next probes announce about the copies on the local uplinks, and which have spent their daily budget.
-func (p *Shard) SetCopyStates(states mesh.CopyStates, exhausted mesh.UplinkSet) {
+// A peer that owns flows on a newly exhausted uplink is notified at once, because it sends copies until a probe arrives.
+func (p *Shard) SetCopyStates(now mesh.Time, states mesh.CopyStates, exhausted mesh.UplinkSet) {
+	newlyExhausted := exhausted &^ p.exhaustedUplinks
 	p.announcedStatus.Copies, p.exhaustedUplinks = states, exhausted
+	if newlyExhausted == 0 {
+		return
+	}
+	for _, monitor := range p.monitors {
+		if newlyExhausted.Contains(monitor.Path.Local) && monitor.demand.isInUseByPeer && monitor.state == StateAlive {
+			p.sendProbe(now, monitor, mesh.Routine, mesh.ClassTest, false)
+		}
+	}
 }
 
 // isOverDailyBudget reports whether a metered uplink at either end of the path has spent its budget.

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -15,5 +16,18 @@ func TestRestartedPeerStillRefusesCopies(t *testing.T) {
 	prober.HandlePeerRestart(0, site)
 	if state := prober.GetCopyState(&Monitor{Peer: &peer}); state != mesh.CopiesRefused {
 		t.Errorf("copy state %d after the restart, expected %d", state, mesh.CopiesRefused)
+	}
+}
+
+func TestOwnerOfFlowsLearnsOfASpentBudgetWithinATick(t *testing.T) {
+	for phaseTickCount := range int(probeIntervals[RateNormal] / tickInterval) {
+		f := newTunnelFixture(t, mesh.DataCounters{})
+		f.receiver.monitor.SetProtected(true)
+		f.streamFor(probeIntervals[RateNormal]+tickInterval*time.Duration(phaseTickCount), 0)
+		f.sender.prober.SetCopyStates(f.now, mesh.CopyStates{mesh.CopiesRefused}, mesh.UplinkSet(0).With(0, true))
+		f.streamFor(tickInterval, 0)
+		if state := f.receiver.prober.GetCopyState(f.receiver.monitor); state != mesh.CopiesRefused {
+			t.Errorf("phase of %d ticks: copy state %d, expected %d", phaseTickCount, state, mesh.CopiesRefused)
+		}
 	}
 }

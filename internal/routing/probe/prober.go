@@ -171,9 +171,9 @@ func (p *Prober) UplinkStatus() wire.UplinkStatus {
 }
 
 // SetCopyStates calls Shard.SetCopyStates.
-func (p *Prober) SetCopyStates(states mesh.CopyStates, exhausted mesh.UplinkSet) {
+func (p *Prober) SetCopyStates(now mesh.Time, states mesh.CopyStates, exhausted mesh.UplinkSet) {
 	for _, shard := range p.shards {
-		shard.SetCopyStates(states, exhausted)
+		shard.SetCopyStates(now, states, exhausted)
 	}
 }
 

@@ -18,7 +18,7 @@ func (s *Steering) announceCopyStates() {
 			states[index] = mesh.CopiesRefused
 		}
 	}
-	s.prober.SetCopyStates(states, exhausted)
+	s.prober.SetCopyStates(s.lastTickTime, states, exhausted)
 }
 
 func (s *Steering) getLocalCopyState(index mesh.UplinkIndex) mesh.CopyState {
