@@ -35,3 +35,30 @@ The 70 machines were faster, and each had the 50 branches that the manual allows
 It needed them for under a tenth of that. But its first lock, for one of the hub's own flows, lasted to the end of the wake-up, through the sums of every path's flows (54% of the core's time) and the records of inbound flows (28%).
 
 Path groups make both cheaper. The hold now also ends after 64 tasks, sums or flow events that took no lock, and the core's pause follows the time for which it stopped the shards, not that of its wake-up.
+
+That moved the limit twice more. These are all further runs, each on 70 newly started machines, whose speed differs. The last three shared one set.
+
+| Commit | Scenario | Violations | What limited it |
+|---|---|--:|---|
+| `58a64fe3`: groups, and the shorter hold | `main-job-busy` | 107,725 | The shards were stopped for 90 to 290 ms of a second before the faults. But a branch sent 959 kbit/s of control traffic, and the hub read 100,000 packets a second |
+| `8b14e9d5`: standbys, and [fewer probes](probes-for-thin-flows.md) | `main-job` | 0, conclusive | Recovery p50 / p99: 70 / 410 and 297 / 2,062 ms. Avoidable: 0.32% and 0.105%. The hub took 96% of a core |
+| The same | `main-job-busy` | 108,444 | `dwell` fell from 19,428 violations to 6, and `failover` from 39 to 0. The core was busy all the time with 38,000 group messages a second |
+| `4975811b`: fewer retransmissions | `main-job-busy` | No verdict | The core took 12.7 s of CPU time in 40 s instead of 20.9. The shards were full, a tenth of it relaying. 10% of the lab's packets were late, and host 0 had not judged the run after five minutes |
+| The same | `split` | 1 of P6 | A move reached `dc-midwest` after 1.7 s as the split healed. Not traced. Two hubs answered 17,600 leg queries a second |
+| The same | `herd` | No verdict | The run and its report exceeded the 240 s that the script allowed |
+
+A first attempt at `herd` and `split` never started, because host 0 was still judging the run before them.
+
+## Retransmissions sustained the backlog
+
+An update's first timeout is a round trip plus 25 ms, and later ones are 48 to 240 ms, for P6. The shards answer probes, so the round trip does not show that the core is behind, and the receiver's budget only follows the shards.
+A core that is 60, 150 or 400 ms behind got each update two, three or seven times (`TestLateSiteGetsFewRepetitions`). An acknowledgement now states how long its update waited, and the timeouts grow by twice that.
+
+The first version inferred the wait from the acknowledgement's delay. A review showed that a decision for a slower path then looks like a late hub, and leaves too few attempts for P6 on a lossy line.
+More Go processors for the hub were also meant to be tried, but the daemon overrode the patch. So that was not measured.
+
+## What stands in the way
+
+With 1.4 million flows, the busiest hub has no slack on four such cores, and its lateness makes branches search: each data center relays 10,000 to 20,000 packets a second, where the simulator's scale to 2,000 to 4,000.
+Those searches were not traced. The lab beside a hub takes another two cores, a third of it to draw data packets, and a host of 50 branches needs over three.
+Host 0 takes two to five minutes to judge 5 million flows, while all other machines idle.

@@ -38,4 +38,4 @@ the histories were not kept, and no profile was taken. Moving at `down` concentr
 
 The simulator charges that hub 66% of a core at `ea1317e`, where this one took 154%. Slowing it does not reproduce the backlog in a small mesh: with `--scale 0.03 --hub-load 3000`, seed 102,
 the final backlog stays under 9 ms at `--cpu-speed` 0.4, 0.25, 0.18 and 0.13, and only the last has a violation, one of `failover`. The real hub fell behind on a machine with idle time,
-so one thread may be the limit. The next steps are a slowed hub at full size, and a profile of the real one by thread.
+so one thread may be the limit. A [profile by thread](hub-threads.md) later found the cause, and the guess was wrong.
