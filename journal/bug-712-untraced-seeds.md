@@ -12,8 +12,7 @@ Both builds ran 198 of these seeds: `ea1317e` failed 2 of them, and this build 4
 
 **Traced, after the switch to [path groups](path-groups.md).** The P4 seeds are [bug 321](bug-321-slow-default-path.md): the site returns after the flow has waited 2.9 s, and the first tunnel to answer took it.
 It now waits 150 ms for a preferred one, which fixed 930090, 930369 and 930040. In 930159 and 930013 the preferred tunnel answers later still. The restoration of 930104 no longer exists.
-930393 and 930132 pass as the test ran them, without random routes. With those, 930132 still failed `failover` at `b33bf99e`, on a congested path that the gateway saw recover. That was not traced.
-At `ecf839f8`, 2 of 60 new seeds from 932001 failed: one by an error of the checker, since fixed, and 932047 by bug 321. Seed 810240 fails `failover` by 0.2 s:
-a flow is restored on a dead path after a reboot, and only a relay to a metered uplink remains. That was not traced either.
+930393 and 930132 pass as the test ran them, without random routes. With those, 930132 failed by an error of the checker. After two rebinds, the history only bounds the gap in a tunnel's deliveries by 2.5 s, and `failover` took that bound for the gap. The gateway had a round trip 2.0 s after the first rebind.
+At `ecf839f8`, 2 of 60 new seeds from 932001 failed: one by an error of the checker, since fixed, and 932047 by bug 321. Seed 810240 is [bug 802](bug-802-restored-on-a-dead-path.md).
 
 **Test.** 930090, 930104 and 930393 are regression seeds. The expected failure passed or failed with any change of timing, so it was deleted.

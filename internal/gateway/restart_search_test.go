@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // measureReturnOnCellular restarts the owner of a flow with only its cellular uplink, and opens the tuple again. It returns when both ends use that.
@@ -58,4 +59,23 @@ func TestReopenedTupleKeepsASiteThatOnlyCellularReaches(t *testing.T) {
 			t.Errorf("after a %s, the tuple of flow %d has flow %d at site %d, expected site %d", name, id, info.ID, info.Decision.Path.Site, site)
 		}
 	}
+}
+
+// The flow's path is dead when the site's answer restores it. Only a relay to the target's cellular uplink remains.
+func TestFlowThatIsRestoredOnADeadPathAvoidsARelayedPathThatFailsMeanwhile(t *testing.T) {
+	t.Parallel()
+	f, tuple := newFixture(t), newSourceTuple("10.0.7.2:80")
+	delay := addDelay(50 * time.Millisecond)
+	f.source.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
+	f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
+	f.RunFor(3 * time.Second)
+	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+	f.source.Reboot(t)
+	id := f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
+	f.waitUntil(5*time.Second, "the restoration", func() bool { return f.source.Flows().PendingCount() == 0 })
+	startTime := f.Now
+	f.RunFor(time.Second)
+	f.target.Impairments[mpls], f.target.Impairments[isp] = addLoss(1), addLoss(1)
+	f.waitUntil(5*time.Second, "the move to cellular", func() bool { return f.decisions[id].Path.Remote == lte })
+	knownbug.ExpectFailure(t, 802, checkFailoverTime(f.Now.Sub(startTime)))
 }

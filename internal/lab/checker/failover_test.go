@@ -57,6 +57,17 @@ func TestFailover(t *testing.T) {
 	stayOnPathToBranch := func(b *fixture.Builder) {
 		b.OpenFlowTo(mesh.Destination{Site: fixture.WestBranch}, "payment", 1, 90).Place(1, mesh.Path{Site: fixture.WestBranch})
 	}
+	rebindTwice := []string{
+		"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}", "{at: 11s, action: rebind, uplinks: {name: east-1, carrier: lte}}",
+		"{at: 30s, action: fail, uplinks: {name: east-1, carrier: lte}}",
+	}
+	stayOnCellular := func(deliveryEnd float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.LTEPath, 0, deliveryEnd, 0)
+			b.OpenFlowTo(mesh.Destination{Site: fixture.DCWest}, "payment", 1, 90).Place(1, fixture.LTEPath).
+				Move(31, fixture.MPLSPath, mesh.ReasonPathFailed)
+		}
+	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.Failover }, map[string]promiseCase{
 		"after 3 s":  {[]string{failUplink}, leaveAt("payment", 13), ""},
 		"1 ms later": {[]string{failUplink}, leaveAt("payment", 13.001), violation},
@@ -91,6 +102,8 @@ func TestFailover(t *testing.T) {
 		"3.1 s on a path that slows after its fault": {delayFailedPath("11s", "2s"), leaveAt("payment", 13.1), violation},
 		"6.1 s, both round trips of 2 s":             {delayAllPaths, leaveAt("payment", 16.1), ""},
 		"6.3 s, both round trips of 2 s":             {delayAllPaths, leaveAt("payment", 16.3), violation},
+		"two rebinds restore the port":               {rebindTwice, stayOnCellular(90), ""},
+		"two rebinds, and no packet afterwards":      {rebindTwice, stayOnCellular(10), "which delivered nothing from 20s"},
 		"lowest priority": {listEditEvents(failUplink), func(b *fixture.Builder) {
 			b.Scenario.Events[0].Edit.Policy.Priority = new(7)
 			b.AddEdit("a", 0, 0.1, history.EditAcknowledged, 2)

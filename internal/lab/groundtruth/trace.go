@@ -94,7 +94,7 @@ func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 			segment.addDisturbances(index, tunnel, instant)
 		}
 		if route.isBlockedByRebind(m, tunnel) {
-			addCondition(m.getNATState(tunnel, instant))
+			addCondition(m.getNATState(tunnel, instant, route.getUnknownRebindGap()))
 		}
 		for _, site := range [...]mesh.SiteID{tunnel.From.Site, tunnel.To.Site} {
 			if state, period := m.GetProcessState(site, instant); site != route.Source {
