@@ -55,7 +55,18 @@ An update's first timeout is a round trip plus 25 ms, and later ones are 48 to 2
 A core that is 60, 150 or 400 ms behind got each update two, three or seven times (`TestLateSiteGetsFewRepetitions`). An acknowledgement now states how long its update waited, and the timeouts grow by twice that.
 
 The first version inferred the wait from the acknowledgement's delay. A review showed that a decision for a slower path then looks like a late hub, and leaves too few attempts for P6 on a lossy line.
+The second counted the wait in a socket too. That broke P6 at a hub with one core, just after its reboot, where updates are also discarded and refused. The receiver's budget already answers that backlog, so only the wait for the core counts.
 More Go processors for the hub were also meant to be tried, but the daemon overrode the patch. So that was not measured.
+
+## A hub with one core
+
+`datacenter-restart --simulate --scale 0.04 --hub-load 3000`, with one core for each hub, passed on 8 seeds of 8 before path groups and standbys. After them it broke P6 by up to 0.4 s, in the two seconds after a hub's reboot. Each row adds to the one above.
+
+| Change | Seeds that pass |
+|---|--:|
+| A new flow's record is sent while a long backlog is read. It had waited 1.1 s for the end of the wake-up | 0 of 4 |
+| Notices of standbys have their own budget. The late hub had caused them, and they took the tokens of the records | 4 of 8 |
+| A wait in the socket no longer lengthens the timeouts | 8 of 8 |
 
 ## What stands in the way
 

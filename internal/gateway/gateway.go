@@ -229,8 +229,9 @@ func (g *Gateway) Config() *config.Config { return g.plane.Config() }
 // Receive processes one datagram of a gateway without Options.Threads.
 func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	g.shards.GetShard(0).Receive(now, datagram)
-	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats.
+	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats or a new flow's record (P6).
 	if now.Sub(g.planeAdvanceTime) > 2*g.tickInterval {
+		g.groups.SendUrgentRecords(now)
 		g.advancePlane(now)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	ClassSetup
 	// ClassTest is for the tests of paths with flows.
 	ClassTest
+	// ClassStandby is for the notices of standbys. A late hub causes them, so they must not take the tokens of its bindings.
+	ClassStandby
 	// ClassTransfer is for the configuration and for queries.
 	ClassTransfer
 	// ClassBinding is for the messages of the flow table.

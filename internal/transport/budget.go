@@ -44,6 +44,7 @@ var budgetRules = [mesh.ClassAgreed]budgetRule{
 	mesh.ClassSearch:    {share: 2, minRate: 3, silentRate: 3, burst: 12, backlogRate: 0.75, backlogBurst: 3},
 	mesh.ClassSetup:     {share: 2, minRate: 8, silentRate: 8, burst: 24, backlogRate: 3, backlogBurst: 6},
 	mesh.ClassTest:      {share: 2, minRate: 12, silentRate: 3, burst: 8, backlogRate: 3, backlogBurst: 2},
+	mesh.ClassStandby:   {share: 16, minRate: 4, silentRate: 1, burst: 8, backlogRate: 0.25, backlogBurst: 1},
 	mesh.ClassBinding:   {share: 16, minRate: 4, silentRate: 4, burst: 24, backlogRate: 6, backlogBurst: 6},
 	mesh.ClassTransfer:  {share: 16, minRate: 32, silentRate: 32, burst: 2 * maxWindow},
 	mesh.ClassVerdict:   {share: 16, minRate: 16, silentRate: 16, burst: 64},
@@ -163,7 +164,7 @@ func classifyMessage(messageType wire.MessageType) mesh.MessageClass {
 	case wire.MessagePong, wire.MessageFragmentAck, wire.MessageFlowAck, wire.MessageLegReport, wire.MessageGrant:
 		return mesh.ClassAgreed
 	case wire.MessageStandbyNotice:
-		return mesh.ClassBinding
+		return mesh.ClassStandby
 	}
 	return [wire.KindCount]mesh.MessageClass{
 		wire.KindProbe: mesh.ClassSearch, wire.KindRequest: mesh.ClassSearch, wire.KindLegs: mesh.ClassSearch,

@@ -31,7 +31,7 @@ type GroupMessage struct {
 	Type       MessageType
 	Sequence   uint64       // of the update
 	AckUrgency mesh.Urgency // updates only
-	// QueueTime is how long the update waited before its receiver read it, up to maxGroupQueueTime. Acknowledgements only.
+	// QueueTime is how long the update waited for its receiver's core, up to maxGroupQueueTime. Acknowledgements only.
 	QueueTime time.Duration
 	// DeferredIndexes lists the records of the update that were not applied, and must be sent again. Acknowledgements only.
 	DeferredIndexes []uint16

@@ -3,6 +3,7 @@ package shard
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -38,8 +39,10 @@ type queuedTask struct {
 // mailbox is the queue of tasks for one thread. Any thread may post.
 type mailbox struct {
 	wake   func()
-	onTask func()       // optional; called before each task
-	batch  []queuedTask // scratch space of the receiving thread
+	onTask func() // optional; called before each task
+	// waitTime is how long the running task has waited. Only the receiving thread uses it.
+	waitTime time.Duration
+	batch    []queuedTask // scratch space of the receiving thread
 	// firstPostTime is that of the first task, or 0 if there is none. It changes under mutex.
 	firstPostTime atomic.Int64
 
@@ -97,8 +100,10 @@ func (m *mailbox) runTasks(now, maxPostTime mesh.Time, maxCount int) {
 		if m.onTask != nil {
 			m.onTask()
 		}
+		m.waitTime = now.Sub(task.postTime)
 		task.run(now)
 	}
+	m.waitTime = 0
 	clear(m.batch)
 }
 

@@ -115,6 +115,9 @@ func (s *Set) postToCore(now mesh.Time, mode delivery, task Task) {
 	}
 }
 
+// GetTaskWaitTime returns how long the message that the core is handling has waited since a shard read it. No round trip shows that wait.
+func (s *Set) GetTaskWaitTime() time.Duration { return s.mailbox.waitTime }
+
 // StartStep begins a wake-up of the core: it advances an inline shard, or runs the tasks that the threads have posted.
 // It reports whether the core's routine work is due.
 func (s *Set) StartStep(now mesh.Time) (isTick bool) {

@@ -10,9 +10,14 @@ import (
 // minRestartInterval limits how often a site's updates alone can make the table visit and resend all that concerns it.
 const minRestartInterval = time.Second
 
-// maxUpdateQueueTime is the wait after which an update is dropped, because its sender has repeated it. A gateway
+// maxUpdateAge is the time since its arrival after which the sender has repeated an update.
+const maxUpdateAge = time.Second
+
+// IsObsolete reports whether message is an update that must be dropped, age after its arrival. A gateway
 // that resumes from a pause would otherwise replay, within milliseconds, every move that it missed (P5).
-const maxUpdateQueueTime = time.Second
+func IsObsolete(message []byte, age time.Duration) bool {
+	return age >= maxUpdateAge && len(message) > 0 && wire.MessageType(message[0]) == wire.MessageGroupUpdate
+}
 
 // siteState is what the table holds for one remote site.
 type siteState struct {
@@ -86,11 +91,9 @@ func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	t.HandleQueuedMessage(now, 0, path, message)
 }
 
-// HandleQueuedMessage is HandleMessage for a message that has waited for queueTime since its arrival.
+// HandleQueuedMessage is HandleMessage for a message that has waited for the core for queueTime. A wait in a socket
+// does not count, because the transport lowers the senders' budgets for that.
 func (t *Table) HandleQueuedMessage(now mesh.Time, queueTime time.Duration, path mesh.Path, message []byte) {
-	if queueTime >= maxUpdateQueueTime && len(message) > 0 && wire.MessageType(message[0]) == wire.MessageGroupUpdate {
-		return
-	}
 	header, records, err := wire.ParseGroupMessage(message, path.Site, t.records[:0])
 	switch t.records = records; {
 	case err != nil || t.options.Config.Site(path.Site) == nil:

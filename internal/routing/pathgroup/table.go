@@ -143,6 +143,13 @@ func (t *Table) Advance(now mesh.Time) {
 	t.outbox.transmit(now)
 }
 
+// SendUrgentRecords is the part of Advance that cannot wait while the gateway reads a long backlog.
+func (t *Table) SendUrgentRecords(now mesh.Time) {
+	if t.NextDeadline() <= now {
+		t.outbox.transmit(now)
+	}
+}
+
 // NextDeadline returns a time that is not in the future if an urgent record awaits Advance, and otherwise mesh.Never.
 // Routine records and timeouts wait for a tick.
 func (t *Table) NextDeadline() mesh.Time { return t.outbox.urgentTime }
