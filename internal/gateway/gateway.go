@@ -231,7 +231,7 @@ func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	g.shards.GetShard(0).Receive(now, datagram)
 	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats or a new flow's record (P6).
 	if now.Sub(g.planeAdvanceTime) > 2*g.tickInterval {
-		g.groups.SendUrgentRecords(now)
+		g.groups.SendQueuedRecords(now)
 		g.advancePlane(now)
 	}
 }

@@ -143,10 +143,13 @@ func (t *Table) Advance(now mesh.Time) {
 	t.outbox.transmit(now)
 }
 
-// SendUrgentRecords is the part of Advance that cannot wait while the gateway reads a long backlog.
-func (t *Table) SendUrgentRecords(now mesh.Time) {
-	if t.NextDeadline() <= now {
-		t.outbox.transmit(now)
+// SendQueuedRecords is the part of Advance that cannot wait while the gateway reads a long backlog.
+// It handles no timeout, because the acknowledgement may be in that backlog.
+func (t *Table) SendQueuedRecords(now mesh.Time) {
+	for _, p := range t.outbox.activePeers {
+		for now >= p.flushTime && p.isWindowOpen() {
+			t.outbox.sendUpdate(now, p)
+		}
 	}
 }
 
