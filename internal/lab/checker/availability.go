@@ -29,17 +29,14 @@ func (c *checker) checkAvailability(flow *flowLog) {
 		if !wait.IsEmpty() && !slices.ContainsFunc(laterEvents, func(later history.SiteFlowEvent) bool {
 			return later.Site == flow.Source && later.Time < wait.Start
 		}) {
-			var affinityTime time.Duration // The site that has the flow may be silent, and service_affinity then forbids any other.
-			if service := flow.Destination.Service; service != 0 {
-				affinityTime = c.model.Topology.Services[service-1].FailoverDelay
-			}
-			c.checkRequest(flow, laterEvents, wait, affinityTime)
+			last, _ := findLastEvent(flow.pathEvents, func(e pathEvent) bool { return e.Site == flow.Source && e.Time <= event.Time })
+			c.checkRequest(flow, laterEvents, wait, last.To.Site)
 		}
 	}
 }
 
-// checkRequest checks the request at wait.Start. Its reply is the source's first among events, and may take extraTime longer than a placement.
-func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wait history.Interval, extraTime time.Duration) {
+// checkRequest checks the request at wait.Start. Its reply is the source's first among events. lastSite is 0 for a new flow.
+func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wait history.Interval, lastSite mesh.SiteID) {
 	c.countCheck(&c.Availability, wait.Start)
 	if index := slices.IndexFunc(events, func(event history.SiteFlowEvent) bool { return event.Site == flow.Source }); index >= 0 {
 		reply := events[index]
@@ -48,7 +45,7 @@ func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wa
 			return
 		}
 	}
-	if path, period, found := c.findOpenPath(flow, wait, wait.Start, extraTime); found {
+	if path, period, found := c.findOpenPath(flow, wait, wait.Start, lastSite); found {
 		c.addFlowViolation(&c.Availability, period.End, flow.Source, flow, fmt.Sprintf(
 			"got no decision while [%s] delivered for %v from %v", c.model.FormatPath(flow.Source, path), period.Length(), period.Start))
 	}
@@ -74,14 +71,19 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 
 // findOpenPath returns a permitted path that both ends could use for long enough to
 // place flow on it, and that period, which is part of interval and ends no earlier than minEndTime.
+// If lastSite is not 0, a path to any other site must last failover_delay longer, because service_affinity forbids it until then.
 func (c *checker) findOpenPath(
-	flow *flowLog, interval history.Interval, minEndTime, extraTime time.Duration,
+	flow *flowLog, interval history.Interval, minEndTime time.Duration, lastSite mesh.SiteID,
 ) (mesh.Path, history.Interval, bool) {
 	for active := range c.listDecidingPeriods(flow.Source, interval) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
 			serving := history.Interval{Start: c.findDecisionStart(site, active), End: active.End}
 			if serving.Length() <= maxDetectionTime || serving.End < minEndTime {
 				continue
+			}
+			var extraTime time.Duration
+			if service := flow.Destination.Service; service != 0 && lastSite != 0 && site != lastSite {
+				extraTime = c.model.Topology.Services[service-1].FailoverDelay
 			}
 			for path, period := range c.listDeliveringPaths(flow, site, serving) {
 				// A destination that knows nothing of the flow has no reason to open its NAT.

@@ -141,6 +141,22 @@ func TestReopenedFlowNeedsDecision(t *testing.T) {
 	})
 }
 
+func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
+	reopenAt := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlowTo(mesh.Destination{Service: 1}, "payment", 1, 90).Place(1, fixture.MPLSPath).
+				AddEvent(fixture.EastBranch, 11, history.FlowEvent{Kind: history.FlowRemoved}).
+				AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowBound, Path: mesh.Path{Site: fixture.DCSouth}})
+		}
+	}
+	const cutSite = "{at: 12s, for: 30s, action: partition, side: {name: dc-west}}"
+	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
+		"6 s for a silent site":  {[]string{rebootSource, cutSite}, reopenAt(26), ""},
+		"10 s for a silent site": {[]string{rebootSource, cutSite}, reopenAt(30), "got no decision"},
+		"6 s for a live site":    {[]string{rebootSource}, reopenAt(26), "got no decision"},
+	})
+}
+
 func TestPeerMayLeaveRestoredPathWithinTheObservationDelay(t *testing.T) {
 	leaveAt := func(instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
