@@ -14,9 +14,14 @@ func (p *Shard) SetCopyStates(now mesh.Time, states mesh.CopyStates, exhausted m
 	if newlyExhausted == 0 {
 		return
 	}
-	for _, monitor := range p.monitors {
-		if newlyExhausted.Contains(monitor.Path.Local) && monitor.demand.isInUseByPeer && monitor.state == StateAlive {
-			p.sendProbe(now, monitor, mesh.Routine, mesh.ClassTest, false)
+	for _, peer := range p.peers {
+		index := slices.IndexFunc(peer.monitors, func(monitor *Monitor) bool {
+			return newlyExhausted.Contains(monitor.Path.Local) && monitor.demand.isInUseByPeer
+		})
+		// Every live path gets the notice. A scheduled probe of this tick has the old states and the same timestamp,
+		// so it would replace a notice that arrived earlier on another path.
+		if index >= 0 {
+			p.notifyPeer(now, peer, peer.monitors[index].Path.Local, mesh.Routine)
 		}
 	}
 }

@@ -31,3 +31,16 @@ func TestOwnerOfFlowsLearnsOfASpentBudgetWithinATick(t *testing.T) {
 		}
 	}
 }
+
+// A scheduled probe of the same tick must not be the last on any path, because the peer cannot order equal timestamps.
+func TestNoticeOfASpentBudgetTakesEveryLivePath(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	other := f.sender.prober.MonitorPath(mesh.Path{Site: f.sender.monitor.Path.Site, Local: 1, Remote: 1})
+	other.state = StateAlive
+	f.sender.prober.SetCopyStates(f.now, mesh.CopyStates{mesh.CopiesRefused}, mesh.UplinkSet(0).With(0, true))
+	for _, monitor := range []*Monitor{f.sender.monitor, other} {
+		if monitor.lastSendTime != f.now {
+			t.Errorf("path %v: last probe at %v, expected %v", monitor.Path, monitor.lastSendTime, f.now)
+		}
+	}
+}
