@@ -77,6 +77,7 @@ In the one run that was examined, the cause was more moves, and not the copies.
 | Random seed 85 | A notice that was 15 s late made its tunnel look fresh (P4) | That round trip must be one's own |
 | Random seed 930084 | A gateway with an old disk copied flows under an old policy | None while catching up |
 | `late-hosts` | A reordered notice started an ended episode again with the previous standby (P5) | The newest send time outlasts the episode |
+| `bursty-trunk-loss` | The checker's own: it read a standby's mean loss of 3.4%, and so missed that it was in an outage when it was replaced | A loss burst counts as down |
 
 ## Not built
 

@@ -97,7 +97,8 @@ func (c *checker) mayHaveBeenDown(source mesh.SiteID, period groundtruth.Standby
 	}
 	healthyLatency := c.model.HealthyNetwork.MeasurePath(source, period.Path, underlay.EmptyQueues).Latency()
 	isImpaired := func(quality underlay.Quality) bool {
-		return quality.Loss() >= minDownLoss || quality.Latency() >= healthyLatency+minDownDelay
+		isInLossBurst := quality.RoundTripDelivery() == 0 // Loss is only the mean over the bursts.
+		return isInLossBurst || quality.Loss() >= minDownLoss || quality.Latency() >= healthyLatency+minDownDelay
 	}
 	spans := groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(source, period.Path), interval, isImpaired)
 	return slices.ContainsFunc(spans, func(span groundtruth.Span[bool]) bool { return span.Class })

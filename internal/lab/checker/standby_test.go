@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -46,7 +47,18 @@ func TestWorkingStandbyIsReplacedOnceInADwellTime(t *testing.T) {
 				CopyOnStandby(fixture.EastBranch, fixture.LTEPath, 20, 21, 0).CopyOnStandby(fixture.EastBranch, fixture.ISPPath, lastStart, lastStart+1, 0)
 		}
 	}
+	recordBurst := func(hasOutage bool) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.SetLinkState(21.5, underlay.LinkState{Link: fixture.EastISPTrunkOut, Outage: hasOutage})
+			b.SetLinkState(21.9, underlay.LinkState{Link: fixture.EastISPTrunkOut})
+			b.OpenFlow(0, 90).Place(0, fixture.MPLSPath).CopyOnStandby(fixture.EastBranch, fixture.LTEPath, 10, 11, 0).
+				CopyOnStandby(fixture.EastBranch, fixture.ISPPath, 20, 21, 0).CopyOnStandby(fixture.EastBranch, fixture.LTEPath, 22, 23, 0)
+		}
+	}
+	bursts := []string{"{at: 15s, action: degrade, trunk: {region: east, carrier: isp}, loss: 3%, loss_burst: 300ms}"}
 	runPromiseCases(t, func(promises Promises) Verdict { return promises.Dwell }, map[string]promiseCase{
+		"it was in a loss burst": {events: bursts, record: recordBurst(true)},
+		"between loss bursts":    {events: bursts, record: recordBurst(false), expectedDetail: "in place of one that worked"},
 		"after 30 s":             {record: record(50)},
 		"after 29 s":             {record: record(49), expectedDetail: "in place of one that worked"},
 		"it was down":            {events: []string{"{at: 20500ms, action: fail, uplinks: {name: east-1, carrier: lte}}"}, record: record(22)},
