@@ -1,11 +1,14 @@
 package pathgroup_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Thousands of branches that repeat each update to a late hub keep it late.
@@ -31,4 +34,29 @@ func TestLateSiteGetsFewRepetitions(t *testing.T) {
 			t.Errorf("backlog %v: %d inbound members, expected %d", backlog, inboundCount, 1+changeCount)
 		}
 	}
+}
+
+func TestMoveReachesALateSiteInTimeDespiteThreeLosses(t *testing.T) {
+	f := newFixture(t)
+	f.remote.Backlog = 200 * time.Millisecond
+	group := f.openFlow()
+	f.Run(time.Second)
+	f.addMember(group, 2)
+	f.Run(time.Second)
+	droppedCount := 0
+	f.IsDropped = func(sender mesh.SiteID, _ wire.GroupMessage, _ []wire.GroupRecord) bool {
+		if sender == f.owner.Site {
+			droppedCount++
+		}
+		return sender == f.owner.Site && droppedCount <= 3
+	}
+	f.expectMove(group, mesh.ReasonLowerCost, paths[1], nil)
+	f.Run(time.Second + 2*f.Delay)
+	var violation error
+	if path := f.remote.Table.FindMemberByTuple(newKey(1).Reverse()).Group().Paths.Primary.Reverse(f.remote.Site); path != paths[1] {
+		violation = fmt.Errorf("the remote site has the path %+v after 1 s and a round trip, expected %+v", path, paths[1])
+	}
+	knownbug.ExpectFailure(t, 803, violation)
+	f.Run(time.Second)
+	f.expectPath(1, paths[1])
 }

@@ -1,0 +1,11 @@
+# Bug 803: three losses make a move late at a busy hub
+
+**Found by** seed 4 of the suite's family `excess-demand`, in which a hub is 300 to 500 ms behind while its trunks are congested.
+
+**Cause.** Each timeout grows by twice the queue time that the hub reports, by up to 400 ms. That leaves a record three attempts within P6's second.
+The seed passes since only the wait in the core's mailbox counts as queue time, but a core that is 200 ms behind still has this effect.
+
+**Tried.** A limit of 144 ms on every repetition's timeout tripled the messages to a hub that is 400 ms behind. The same limit for updates that start with
+a group's record passed both tests in `backlog_test.go`. It was not adopted, because it has not run against a hub with 3,000 real peers.
+
+**Test.** `TestMoveReachesALateSiteInTimeDespiteThreeLosses` is the expected failure.
