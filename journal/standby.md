@@ -56,6 +56,8 @@ Downloads also stall for 240 to 370 ms between the failures, behind the lines' 2
 `hard-failure` fell from 0.74 to 0.35, `second-fault` from 2.8 to 1.6, `triple-failure` from 1.4 to 0.55, and `flapping` from 0.24 to 0.08.
 On four seeds of `bufferbloat`, `hidden-policer` and `futile-degradation`, where no path dies, metered data rose from 14 to 20 MB a run, and the critical score by a factor of 1.5 [0.9, 3.1].
 In the one run that was examined, the cause was more moves, and not the copies.
+With `--hub-load 0` and three seeds, `bufferbloat` has 1.8 times the avoidable time of the suite's previous baseline, and 1.1 times without standbys. That regression is open.
+A deep queue may pass for a silence, whose tests then end in a move, but this is untested.
 
 ## Decisions
 
