@@ -154,3 +154,8 @@ Shares of the avoidable time after the move to path groups and before standbys (
 | After loss in both directions, the packets of both clear an alternative | With the previous: `heavy-line-loss` 0.41% to 0.54%, and the same critical time | No |
 
 Loss is the largest share that is left. Its first second and its dwell times need repair in place, which no choice of path replaces.
+
+With path groups and standbys (`5f6561bd`), both scores are 0.71 of release 0.3's, so **the target of a third was missed**. That is 18 families, 40 gateways and three reporting seeds, and release 0.3 ran with its own lab, whose packets are evenly spaced.
+Four families are worse: `bufferbloat` (0.39% to 0.96%) and `light-trunk-loss` (0.22% to 0.27%) in critical time, and `handovers` (1.08% to 1.27%) and `light-line-loss` (0.18% to 0.28%) for all flows.
+The first was not traced. It remains without standbys, without the filter of spikes and without proportional shares, and six tuning seeds do not show it.
+`elastic_goodput_ratio` is 0.97 or more in every family with transfers but `excess-demand`, whose one such seed has 0.74, against a target of 0.8.
