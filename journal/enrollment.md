@@ -53,7 +53,8 @@ go test ./internal/lab/simulator -run TestRollout -v -timeout 40m -rollout-scale
 | Enrolled | 5.3 / 14.5 / 26.9 |
 | Routing on a confirmed version | 5.6 / 14.8 / 27.1 |
 
-It took 100 versions, and every gateway had the last after 27.1 s. The run costs 32 core-minutes and 19 GB. The simulator charges no CPU time for verifying or applying a version, and the mesh has no flows, so these are lower bounds for slow hardware.
+It took 100 versions, and every gateway had the last after 27.1 s. With path groups (a886ee25) and seed 101, half, 90% and all routed after 5.5, 14.2 and 25.1 s.
+The run costs 32 core-minutes and 19 GB. The simulator charges no CPU time for verifying or applying a version, and the mesh has no flows, so these are lower bounds for slow hardware.
 
 ## The package
 
