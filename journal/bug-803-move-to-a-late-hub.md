@@ -6,6 +6,6 @@
 The seed passes since only the wait in the core's mailbox counts as queue time, but a core that is 200 ms behind still has this effect.
 
 **Tried.** A limit of 144 ms on every repetition's timeout tripled the messages to a hub that is 400 ms behind. The same limit for updates that start with
-a group's record passed both tests in `backlog_test.go`. It was not adopted, because it has not run against a hub with 3,000 real peers.
+a group's record (`edd6c0ae`) passed both tests in `backlog_test.go`. It was not adopted, because it has not run against a hub with 3,000 real peers.
 
 **Test.** `TestMoveReachesALateSiteInTimeDespiteThreeLosses` is the expected failure.

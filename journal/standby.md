@@ -4,19 +4,7 @@
 
 ## Result
 
-`pathmesh-lab run main-job --simulate --seed N`, 3,000 gateways, no violation. Times are in ms.
-
-| | `76ca621d`, three seeds | Seed 103 | Seed 105 | Target |
-|---|--:|--:|--:|--:|
-| First trunk: recovery of all flows, p50 / p99 | 453 to 492 / 1,009 to 1,059 | 53 / 277 | 53 / 336 | 150 / 600 |
-| Busiest trunk | 535 to 584 / 1,075 to 1,116 | **257 / 620** | **257 / 717** | 150 / 600 |
-| Priorities 2 and 3, p99: first trunk, busiest trunk | 874 to 1,142 | 137, **358** | 211, **306** | 300 |
-| Avoidable time of all flows, % | 0.283 to 0.292 | 0.118 | **0.128** | 0.12 |
-| Of critical flows | 0.056 to 0.059 | **0.043** | **0.043** | 0.02 |
-| Overload after the busiest trunk fails | 0 | 160 | 190 | 500 |
-
-Bold figures miss their target. Seeds 103 and 105 are of `d1d56262`, which also has path groups and other changes since `76ca621d`.
-Seed 101 ran only before that commit, while the model let a hub resend without the real forwarder's limit: 120 / 328 and 212 / 637, 392 and 346, 0.099% and 0.042%, and 20 ms of overload.
+[Where the time goes](where-the-time-goes.md) has the figures of `main-job` at 3,000 gateways. While the model let a hub resend without the real forwarder's limit, seed 101 had 0.099% of avoidable time, and recovered from the busiest trunk in 212 ms (p99 637).
 A flow that its copies keep within its SLA is in no percentile.
 
 **What stands in the way.**

@@ -3,6 +3,44 @@
 The main job is to keep every flow on a working path while links and sites fail. In [its scenario](../scenarios/main-job.yaml), a region's trunk fails, a data center
 loses power and the busiest trunk fails, under one edit a second.
 
+## After path groups and standbys
+
+3,000 gateways. Times are in ms from the fault or the request, for *half of the gateways / 90% / the last*, as the report's [`phases`](../docs/lab/report.md#phases) defines them and their limit.
+The simulation is seed 101 of `3bbc3e38`. The real processes are seed 102 of `8b14e9d5`, on [70 machines](hub-threads.md). That run was conclusive and had no violation, but **it was not valid, so its times are upper bounds.**
+Its split is the share of a gateway's time up to the 90% mark *in user code / in the kernel / on disk / waiting for a core / asleep*. Its machines lost 10% to 16% of their CPU time.
+
+| Phase | Limit | Simulated | Real processes | Split | Why the last were last |
+|---|--:|---|---|---|---|
+| **Trunk:** one flow's recovery, p50 / p99 | 45 | 53 / 332 | 70 / 410 | | |
+| Other flows moved | 45 | 684 / 777 / 1584 | 691 / 872 / 2757 | 1.6 / 0.8 / 0.4 / 10 / 87 | Real: waiting for a core |
+| Far ends followed | 114 | 716 / 839 / 1618 | 731 / 946 / 2790 | 1.7 / 0.8 / 0.6 / 10 / 87 | More flows |
+| **Dark data center:** critical flows moved | 3025 | 3196 / 3349 / 3596 | 3313 / 3423 / 5674 | 1.2 / 0.7 / 0.3 / 6 / 92 | `failover_delay`. Real: waiting for a core |
+| **Busiest trunk:** one flow's recovery, p50 / p99 | 49 | 256 / 721 | 297 / 2062 | | Rounds of admission. Real: rate limits as well |
+| Other flows moved | 77 | 691 / 776 / 2782 | 1397 / 1643 / 2775 | 1.3 / 0.7 / 0.2 / 5 / 92 | Distance. Why the real moves were later was not traced |
+| Far ends followed | 166 | 719 / 830 / 2803 | 747 / 903 / 2802 | 1.9 / 1.0 / 0.2 / 7 / 90 | More flows, at the hub |
+| **Median edit** applied | 103 | 158 / 173 / 201 | 232 / 265 / 491 | 1.1 / 0.6 / 3.6 / 9 / 85 | Distance. Real: stolen CPU time |
+| **One open,** p50 / p99 / max | 0 | 0 / 0.2 / 2684 | 0.6 / 35 / 3855 | | No recent packet on the path. Real: a late host |
+
+A flow now recovers when its copies start, so the time of its move hardly matters. A flow that its copies keep within its SLA is in no percentile, which was a third of those on the first trunk.
+
+| Simulated, seeds 101, 103 and 105, no violation | `ea1317e` | `3bbc3e38` | Target |
+|---|--:|--:|--:|
+| First trunk: recovery of all flows, p50 | 1,390 to 1,397 | 53 to 54 | 150 |
+| Its p99 | 2,088 to 2,116 | 323 to 336 | 600 |
+| Its p99 for priorities 2 and 3 | | 143 to 199 | 300 |
+| Busiest trunk, p50 | 1,402 to 1,416 | **256 to 257** | 150 |
+| Its p99 | 2,114 to 2,120 | **640 to 769** | 600 |
+| Its p99 for priorities 2 and 3 | | **308 to 404** | 300 |
+| Avoidable time of all flows, % | 0.706 to 0.730 | **0.122 to 0.135** | 0.12 |
+| Of critical flows | 0.058 to 0.062 | **0.042 to 0.043** | 0.02 |
+| Overload after the busiest trunk fails, ms | 460 to 700 | 0 to 190 | 500 |
+| A branch's control traffic, kbit/s | 183 | 163 | |
+
+The column of `ea1317e` is from the model with evenly spaced packets. [Uneven ones](simulator.md) changed its seed 101 from 0.710% to 0.714%, and from 0.062% to 0.057%.
+
+**What stands in the way** is in [standbys](standby.md): the hub needs about four rounds to learn how much room its other trunks have, and the critical flows' time is nearly all the dark data center.
+Gateways still sleep for about 90% of a failover. With 1.4 million flows on real machines, the limit is [the hubs' CPU time](hub-threads.md).
+
 ## After the bounded search, the failure deadline and grants
 
 3,000 gateways, seed 101. Times are in ms from the fault or the request, for *half of the gateways / 90% / the last*. They are the report's [`phases`](../docs/lab/report.md#phases), which also defines the limit:
