@@ -71,8 +71,39 @@ func TestSegmentsWithTheSameAddresses(t *testing.T) {
 	if cards.tryPing(uplinkAddress) || strings.Contains(cards.runScript("ip neighbor show %s", uplinkAddress), "lladdr") {
 		t.Error("the gateway answers segment cards for the address of an uplink")
 	}
+	m.checkDHCPIsLocal(cards, m.findHost("cards", serverSite))
 	// Another program can still save the ruleset, and load it again.
 	m.server.gateway.runScript("nft list table inet pathmesh | nft --check --file -")
+}
+
+// checkDHCPIsLocal requires that a DHCP server on the gateway of local receives the datagrams of local, and none of remote.
+func (m segmentMesh) checkDHCPIsLocal(local, remote segmentHost) {
+	for family, port := range []int{67, 547} {
+		var server *net.UDPConn
+		local.site.gateway.runInside(func() (err error) {
+			server, err = net.ListenUDP("udp", &net.UDPAddr{Port: port})
+			return err
+		})
+		m.tb.Cleanup(func() { _ = server.Close() })
+		address := local.site.listAddresses(1)[family]
+		for _, host := range []segmentHost{remote, local} {
+			host.runInside(func() error {
+				connection, err := net.Dial("udp", net.JoinHostPort(address, fmt.Sprint(port)))
+				if err != nil {
+					return err
+				}
+				defer connection.Close()
+				_, err = connection.Write([]byte(host.String()))
+				return err
+			})
+			m.waitForPing(host.namespace, address) // The datagram has preceded it.
+		}
+		buffer := make([]byte, 100)
+		_ = server.SetReadDeadline(time.Now().Add(transferTimeout))
+		if size, err := server.Read(buffer); string(buffer[:size]) != local.String() {
+			m.tb.Errorf("port %d of the gateway first received %q, expected %q: error %v", port, buffer[:size], local, err)
+		}
+	}
 }
 
 func TestSharedServiceAcrossSegments(t *testing.T) {
