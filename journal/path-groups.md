@@ -150,7 +150,7 @@ An independent, model-made review read `conntrack`, most of `pathgroup` and the 
 Simulated, at 3,000 gateways, `main-job` with seed 101 had 0.259% of avoidable time at `e1d9118b`, and no violation. Seeds 145, 204 and 361 of [offers](offers.md) pass.
 
 `main-job-busy` had 0.112% at `23bd4d18`, and 36 violations. In 16, a hub's move events waited behind those of its mirrors until after a newer version (P2).
-In 20, joins arrived late at the start (P6). A trace of a later build showed reordered leaves deferring them, which tombstones end. At `030e9662` the first 4.5 s have no violation. The whole run was not repeated.
+In 20, joins arrived late at the start (P6). A trace of a later build showed reordered leaves deferring them, which tombstones end. At `3bbc3e38` the whole run has [no violation](where-the-time-goes.md).
 
 On a shared Xeon, streamed opens rose from 85,000 to 148,000 a second by tuple, and stayed near 170,000 by policy. The target was 300,000.
 The table takes 2.1 µs of each open's 6.7 µs. The rest has not been profiled.

@@ -21,7 +21,7 @@ Its split is the share of a gateway's time up to the 90% mark *in user code / in
 | **Median edit** applied | 103 | 158 / 173 / 201 | 232 / 265 / 491 | 1.1 / 0.6 / 3.6 / 9 / 85 | Distance. Real: stolen CPU time |
 | **One open,** p50 / p99 / max | 0 | 0 / 0.2 / 2684 | 0.6 / 35 / 3855 | | No recent packet on the path. Real: a late host |
 
-A flow now recovers when its copies start, so the time of its move hardly matters. A flow that its copies keep within its SLA is in no percentile, which was a third of those on the first trunk.
+A flow now recovers when its copies start, so the time of its move hardly matters. A flow that its copies keep within its SLA is in no percentile, which was about a third of those on the first trunk.
 
 | Simulated, seeds 101, 103 and 105, no violation | `ea1317e` | `3bbc3e38` | Target |
 |---|--:|--:|--:|
@@ -35,6 +35,9 @@ A flow now recovers when its copies start, so the time of its move hardly matter
 | Of critical flows | 0.058 to 0.062 | **0.042 to 0.043** | 0.02 |
 | Overload after the busiest trunk fails, ms | 460 to 700 | 0 to 190 | 500 |
 | A branch's control traffic, kbit/s | 183 | 163 | |
+
+On seed 101 of the same commit, without a violation, `main-job-busy` has 0.151% and 0.044% of avoidable time, recovers in 54 / 375 and 338 / 800 ms, and costs a branch **427 kbit/s**, which is 2.6 times `main-job`'s.
+`futile-search` costs a branch 291 kbit/s, and **839** at the 99th percentile, against targets of 300 and 800.
 
 The column of `ea1317e` is from the model with evenly spaced packets. [Uneven ones](simulator.md) changed its seed 101 from 0.710% to 0.714%, and from 0.062% to 0.057%.
 
