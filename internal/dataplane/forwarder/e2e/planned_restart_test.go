@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -23,9 +24,15 @@ func (m *testMesh) restartInPlace(site *testSite, expected string) {
 	waitUntil(m.tb, "the log line "+expected, func() bool { return strings.Count(site.daemon.readOutput(), expected) > count })
 }
 
-func (s *testSite) countDescriptors() int {
-	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", s.daemon.command.Process.Pid))
-	return len(entries)
+// countDescriptors omits eventfds. No program inherits one, and each of the forwarder's goroutines opens its own when it is first busy.
+func (s *testSite) countDescriptors() (count int) {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", s.daemon.command.Process.Pid))
+	for _, link := range links {
+		if target, _ := os.Readlink(link); target != "anon_inode:[eventfd]" {
+			count++
+		}
+	}
+	return count
 }
 
 func TestRestartInPlaceKeepsTheDeviceTheGuardAndConnections(t *testing.T) {
