@@ -153,7 +153,19 @@ Simulated, at 3,000 gateways, `main-job` with seed 101 had 0.259% of avoidable t
 In 20, joins arrived late at the start (P6). A trace of a later build showed reordered leaves deferring them, which tombstones end. At `3bbc3e38` the whole run has [no violation](where-the-time-goes.md).
 
 On a shared Xeon, streamed opens rose from 85,000 to 148,000 a second by tuple, and stayed near 170,000 by policy. The target was 300,000.
-The table takes 2.1 µs of each open's 6.7 µs. The rest has not been profiled.
+The core's one thread is the limit. A profile of a million opens at `f894c6d8` (6.9 s, five cores for five gateways and the client) shows no single cause:
+
+| On the core's thread | µs for each open |
+|---|--:|
+| Storing the member: its slot in the runtime memory, with page faults, and its indexes | 1.3 |
+| Ranking the paths, which is cached only for services | 0.7 |
+| Looking up the tuple, which is one cache miss | 0.45 |
+| The rest of the flow table | 0.8 |
+| Classifying the request and queueing the answer | 0.7 |
+| Sending the records, and the history | 0.45 |
+
+The collector takes another 2.2 µs on other cores. The target allows 3.3 µs in all. Caching the ranking would let one batch exceed a path's capacity, so it was not done.
+What remains is to merge `Flow`, `Member` and the slot into one record without pointers, or to split the table over threads as the forwarder's is.
 
 ### Costs
 
