@@ -6,16 +6,15 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 # The simulator's tests run the same core on many threads, with the race detector.
 SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/routing/announce ./internal/gateway ./internal/lab/suite/... ./internal/lab/figures
 # These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and elections, so the
-# packages of a group run one at a time. The last two groups create network namespaces, which all share one lock of the kernel.
+# packages of a group run one at a time. The forwarder's and the commands' tests create network namespaces, which all share one lock of the kernel.
 LOOPBACK_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./cmd/pathmesh/upgrade ./audit
 FORWARDER_PACKAGES := ./internal/dataplane/forwarder/e2e
-COMMAND_PACKAGES := ./cmd/pathmesh ./cmd/pathmesh-lab
-REAL_TIME_PACKAGES := $(LOOPBACK_PACKAGES) $(FORWARDER_PACKAGES) $(COMMAND_PACKAGES)
+REAL_TIME_PACKAGES := $(LOOPBACK_PACKAGES) $(FORWARDER_PACKAGES) ./cmd/pathmesh ./cmd/pathmesh-lab
 UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
 GO_TEST := go test -timeout 90m
 
 .NOTPARALLEL:
-.PHONY: build demo test test-full test-unit test-simulation test-real-time test-loopback test-forwarder test-commands
+.PHONY: build demo test test-full test-unit test-simulation test-real-time test-loopback test-forwarder test-gateway-command test-lab-command
 .PHONY: suite-check suite-baseline scale-check figures figures-run figures-render lint package generate clean
 
 build:
@@ -37,7 +36,7 @@ test-unit:
 test-simulation:
 	$(GO_TEST) $(SINGLE_THREADED_PACKAGES) ./internal/lab/simulator
 
-test-real-time: test-loopback test-forwarder test-commands
+test-real-time: test-loopback test-forwarder test-gateway-command test-lab-command
 
 # The test cache does not see the sources of the programs that these tests build, hence -count 1.
 REAL_TIME_TEST := $(GO_TEST) -race -p 1 -count 1
@@ -48,8 +47,11 @@ test-loopback:
 test-forwarder:
 	$(REAL_TIME_TEST) $(FORWARDER_PACKAGES)
 
-test-commands:
-	$(REAL_TIME_TEST) $(COMMAND_PACKAGES)
+test-gateway-command:
+	$(REAL_TIME_TEST) ./cmd/pathmesh
+
+test-lab-command:
+	$(REAL_TIME_TEST) ./cmd/pathmesh-lab
 
 # The short form of the suite; see docs/lab/suite.md.
 SHORT_SUITE := bin/pathmesh-lab suite --gateways 40 --seeds 3
