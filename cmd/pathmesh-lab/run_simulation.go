@@ -27,6 +27,7 @@ type simulationFlags struct {
 	workerCount  int
 	cpuSpeed     float64
 	hubLoad      int
+	hubCoreCount int
 	eventLogPath string
 }
 
@@ -41,6 +42,7 @@ func addSimulationFlags(command *cobra.Command) *simulationFlags {
 	command.Flags().Float64Var(&flags.cpuSpeed, "cpu-speed", defaultSimulationFlags.cpuSpeed,
 		"with --simulate: "+cpuSpeedUsage)
 	command.Flags().IntVar(&flags.hubLoad, "hub-load", 0, "with --simulate: "+hubLoadUsage)
+	command.Flags().IntVar(&flags.hubCoreCount, "hub-cores", 0, "with --simulate: replace the core `count` of every named site")
 	command.Flags().StringVar(&flags.eventLogPath, "event-log", "", "with --simulate: write every gateway's events to this `file`")
 	return flags
 }
@@ -57,6 +59,7 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 		Window:            f.simulation.window,
 		CPUSpeed:          f.simulation.cpuSpeed,
 		HubLoad:           f.simulation.hubLoad,
+		HubCoreCount:      f.simulation.hubCoreCount,
 		WorkerCount:       f.simulation.workerCount,
 		OnProgress: func(now time.Duration) {
 			if time.Since(progressTime) >= simulationProgressInterval || s.EndTime()-now < time.Second {

@@ -17,5 +17,8 @@ func SelectThreadCount(active *config.Config, site mesh.SiteID, coreCount int) i
 	if !active.MayHaveManyPeers(site) || coreCount < 2 {
 		return 0
 	}
-	return min(coreCount, max(minThreadLimit, active.SiteCount()/sitesPerThread))
+	return min(coreCount, GetThreadLimit(active.SiteCount()))
 }
+
+// GetThreadLimit returns the most shards that a hub has in a mesh of siteCount sites.
+func GetThreadLimit(siteCount int) int { return max(minThreadLimit, siteCount/sitesPerThread) }

@@ -22,7 +22,8 @@ const (
 	MaxCPUSpeed = 100
 	minCPUSpeed = 0.01
 
-	maxWorkerCount = 1024
+	maxHubCoreCount = 64
+	maxWorkerCount  = 1024
 	// minSitesPerWorker keeps the default worker count low where a window holds too little work to share.
 	minSitesPerWorker = 50
 )
@@ -39,6 +40,8 @@ type Options struct {
 	// HubLoad is a gateway count. If the scenario has fewer, its named sites' cores are slower in proportion, so that
 	// they are as busy as in a mesh of that size. It has no effect at MaxCPUSpeed.
 	HubLoad int
+	// HubCoreCount, unless it is 0, replaces the core count of every named site.
+	HubCoreCount int
 	// Window is the period for which sites run independently. A packet whose delay is shorter
 	// may become readable up to this much after it was sent. Its arrival timestamp is exact.
 	Window time.Duration
@@ -62,6 +65,9 @@ func (o *Options) applyDefaults(siteCount int) error {
 	}
 	if o.HubLoad < 0 || o.HubLoad > scenario.MaxSiteCount {
 		return fmt.Errorf("hub load %d is out of range, expected 0 to %d gateways", o.HubLoad, scenario.MaxSiteCount)
+	}
+	if o.HubCoreCount < 0 || o.HubCoreCount > maxHubCoreCount {
+		return fmt.Errorf("hub core count %d is out of range, expected 1 to %d, or 0 for the scenario's", o.HubCoreCount, maxHubCoreCount)
 	}
 	o.Window = cmp.Or(o.Window, DefaultWindow)
 	if o.Window < minWindow || o.Window > underlay.StepInterval {
@@ -90,6 +96,13 @@ func (o *Options) getLoadFactor(site *scenario.Site, sites []scenario.Site) floa
 		}
 	}
 	return max(float64(o.HubLoad+fixedLoad)/float64(len(sites)+fixedLoad), 1)
+}
+
+func (o *Options) getCoreCount(site *scenario.Site) int {
+	if site.Named && o.HubCoreCount != 0 {
+		return o.HubCoreCount
+	}
+	return site.CoreCount
 }
 
 func (o *Options) hasRedundancy() bool {

@@ -32,3 +32,14 @@ func TestHubLoadDoesNotMultiplyProbesBetweenRelays(t *testing.T) {
 		t.Errorf("load factor %v, expected 50", factor)
 	}
 }
+
+func TestHubCoreCountReplacesOnlyThatOfNamedSites(t *testing.T) {
+	options := Options{HubCoreCount: 8}
+	hubCount, branchCount := options.getCoreCount(&scenario.Site{Named: true, CoreCount: 4}), options.getCoreCount(&scenario.Site{CoreCount: 1})
+	if hubCount != 8 || branchCount != 1 {
+		t.Errorf("a hub has %d cores and a branch %d, expected 8 and 1", hubCount, branchCount)
+	}
+	if err := (&Options{HubCoreCount: -1}).applyDefaults(1); err == nil {
+		t.Error("a hub core count of -1 was accepted")
+	}
+}
