@@ -82,18 +82,22 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		}
 		arrivals.startBatch(reader.IsDrained())
 		worker.now, worker.coreTime = arrivals.readTime, f.readTime()
+		wireSize := 0
 		for _, message := range messages {
 			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
 			worker.outerClass = ippacket.TrafficClass(message.TrafficClass)
 			worker.headersSize = mesh.GetHeadersSize(message.Remote)
 			for len(message.Payload) > 0 {
-				worker.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
+				datagram := message.TakeDatagram().Payload
+				wireSize += len(datagram) + worker.headersSize + ethernetHeaderSize
+				worker.receiveDatagram(arrivalTime, datagram)
 			}
 			// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
 			if worker.received.Packets >= udp.MaxSegmentCount/2 {
 				worker.flushPackets()
 			}
 		}
+		f.uplinks[uplink].receivedSize.Add(int64(wireSize))
 		worker.flushPackets()
 		worker.endStream()
 		worker.transit.flush()

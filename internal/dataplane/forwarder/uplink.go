@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/nfqueue"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/units"
@@ -27,6 +28,10 @@ type uplinkState struct {
 	signal    chan struct{} // wakes runScheduler
 	copyBytes atomic.Int64  // see TakeCopyBytes
 	dscps     atomic.Pointer[dscpTable]
+
+	// See breakout.go.
+	breakoutVerdicts atomic.Pointer[nfqueue.Verdicts]
+	receivedSize     atomic.Int64
 }
 
 // listUplinks returns a site's uplinks by index. The elements that it does not use are vacant.
@@ -134,6 +139,8 @@ type queueSender struct {
 	probes     *transmitter
 	batch      []*scheduler.Packet
 	probePaths []mesh.Path
+	breakout   []*scheduler.Packet
+	droppedIDs []uint32
 }
 
 func (f *Forwarder) runScheduler(ctx context.Context, uplink mesh.UplinkIndex) {
@@ -173,6 +180,7 @@ func (w *queueSender) sendBatch(now mesh.Time) (delay time.Duration, hasBacklog 
 	w.mutex.Lock()
 	w.batch = w.scheduler.Dequeue(now, w.batch[:0], maxSize)
 	w.probePaths = w.scheduler.TakeProbes(now, w.probePaths[:0])
+	w.takeBreakoutLocked()
 	w.mutex.Unlock()
 
 	for _, path := range w.probePaths {
@@ -187,10 +195,12 @@ func (w *queueSender) sendBatch(now mesh.Time) (delay time.Duration, hasBacklog 
 			w.sendTransfer(packet)
 		}
 	}
+	w.sendBreakout()
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.scheduler.FinishBatch(w.batch)
+	w.scheduler.FinishBatch(w.breakout)
 	readyTime, hasBacklog := w.scheduler.GetReadyTime()
 	if maxSize == 0 {
 		return fullQueuePollInterval, hasBacklog

@@ -21,6 +21,8 @@ type Label struct {
 	TrafficClass ippacket.TrafficClass
 	// HeaderSize is the number of bytes of the payload that precede its IP packet.
 	HeaderSize uint8
+	// KernelID identifies a packet on BreakoutPath within the kernel's queue.
+	KernelID uint32
 	// Transfer is set if the payload is a sealed datagram of the routing core (transfer.go).
 	Transfer *TransferHop
 }

@@ -38,6 +38,7 @@ type Scheduler struct {
 	memorySize          int // of all packets between Enqueue and FinishBatch
 	pendingTransitCount int // see pathState.pendingCounts
 	drops               Drops
+	droppedKernelIDs    []uint32
 	criticalTime        mesh.Time // of the latest critical packet
 	transferDueTime     mesh.Time // when transfers fall below minTransferRate
 
@@ -205,6 +206,9 @@ func (s *Scheduler) countPending(packet *Packet, change int) {
 func (s *Scheduler) dropPacket(packet *Packet, dropCount *uint64) {
 	if !packet.Route.IsCopy {
 		*dropCount++
+	}
+	if packet.IsBreakout() {
+		s.droppedKernelIDs = append(s.droppedKernelIDs, packet.KernelID)
 	}
 	s.releasePacket(packet)
 }
