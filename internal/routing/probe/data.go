@@ -49,8 +49,9 @@ type dataState struct {
 
 	// advanceTime is arrivalTime for the packets that arrived in order. Those that a link has held for seconds show no delivery now.
 	advanceTime mesh.Time
-	// slowdownTime is when packets last resumed after a miss.
-	slowdownTime      mesh.Time
+	// queueSignTime is when packets last resumed after a miss, or surged.
+	queueSignTime     mesh.Time
+	surges            surgeDetector
 	saturationEndTime mesh.Time // see RecordSaturation
 
 	// Path selection judges the strictest traffic classes, and rate control all of them.
@@ -112,12 +113,12 @@ func (p *Shard) RecordSaturation(now mesh.Time, path mesh.Path) {
 }
 
 // IsQueueing reports whether flows fill a link of the path, or data still arrives but has
-// just slowed down. Requests that time out are then likelier queued than lost.
+// just slowed down or surged. Requests that time out are then likelier queued than lost.
 func (m *Monitor) IsQueueing(now mesh.Time) bool {
 	if m.data != nil && now < m.data.saturationEndTime {
 		return true
 	}
-	return m.data != nil && m.data.showsMisses && now.Sub(m.data.slowdownTime) < maxDownTimeout &&
+	return m.data != nil && m.data.showsMisses && now.Sub(m.data.queueSignTime) < maxDownTimeout &&
 		m.data.arrivalTime > m.suspicionTime && now.Sub(m.data.arrivalTime) < inUseInterval
 }
 
@@ -147,6 +148,9 @@ func (p *Shard) sampleData(now mesh.Time, monitor *Monitor) {
 	data.recordArrivalTime(&current)
 	previous := data.previous
 	data.previous = current
+	if data.surges.recordReading(&previous, &current) {
+		data.queueSignTime = current.ReadTime
+	}
 	if current.Expected != previous.Expected {
 		data.advanceTime = previous.ReadTime
 	}
@@ -201,7 +205,7 @@ func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh
 		data.transits, data.transitTime = [2]time.Duration{sample.Transit, data.transits[0]}, previousReadTime
 	}
 	if data.isMissed {
-		data.slowdownTime = readTime
+		data.queueSignTime = readTime
 	}
 	// Data need not keep arriving after this: once the queue overflows, TCP is silent for a retransmission timeout.
 	if base := data.transits[1]; data.showsMisses && base != 0 && sample.Transit-base > spikeTolerance/2 {

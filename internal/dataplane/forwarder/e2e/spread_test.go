@@ -54,10 +54,7 @@ func TestParallelTransfersSpreadFromAThrottledLine(t *testing.T) {
 			t.Fatalf("flows %v have not moved and reached twice the line's %v after %v", flowCounts, lineRate, timeout)
 		}
 	}
-	if flowCounts["mpls for path_failed"] > 0 {
-		t.Skipf("flows %v: their slow start made the line look down before they could spread (bug 880)", flowCounts)
-	}
-	if movedCount := flowCounts["mpls for congestion"]; movedCount == 0 || movedCount == transferCount {
-		t.Errorf("flows %v, expected that some but not all of %d have moved to mpls", flowCounts, transferCount)
+	if movedCount := flowCounts["mpls for congestion"]; movedCount == 0 || movedCount == transferCount || flowCounts["mpls for path_failed"] > 0 {
+		t.Errorf("flows %v, expected that some but not all of %d have moved to mpls, and none by a failover", flowCounts, transferCount)
 	}
 }
