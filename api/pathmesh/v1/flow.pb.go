@@ -772,8 +772,10 @@ type FlowEvent struct {
 	// MOVED, REBOUND and SECOND_PATH_CHANGED only.
 	PreviousSecondPath       *Path `protobuf:"bytes,8,opt,name=previous_second_path,json=previousSecondPath,proto3" json:"previous_second_path,omitempty"`
 	PreviousSecondPathPaused bool  `protobuf:"varint,9,opt,name=previous_second_path_paused,json=previousSecondPathPaused,proto3" json:"previous_second_path_paused,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// DECIDED only: the tuple was opened again after a reboot, and has the paths that the remote site held for it.
+	Restored      bool `protobuf:"varint,10,opt,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlowEvent) Reset() {
@@ -865,6 +867,13 @@ func (x *FlowEvent) GetPreviousSecondPath() *Path {
 func (x *FlowEvent) GetPreviousSecondPathPaused() bool {
 	if x != nil {
 		return x.PreviousSecondPathPaused
+	}
+	return false
+}
+
+func (x *FlowEvent) GetRestored() bool {
+	if x != nil {
+		return x.Restored
 	}
 	return false
 }
@@ -2129,7 +2138,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\vsecond_path\x18\a \x01(\v2\x11.pathmesh.v1.PathR\n" +
 	"secondPath\x12,\n" +
 	"\x12second_path_paused\x18\b \x01(\bR\x10secondPathPaused\x12\x1c\n" +
-	"\tsuspended\x18\t \x01(\bR\tsuspended\"\xa2\x03\n" +
+	"\tsuspended\x18\t \x01(\bR\tsuspended\"\xbe\x03\n" +
 	"\tFlowEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.pathmesh.v1.FlowEventKindR\x04kind\x12\x1f\n" +
 	"\vboottime_ns\x18\x02 \x01(\x03R\n" +
@@ -2142,7 +2151,9 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"closeCause\x12!\n" +
 	"\fsuccessor_id\x18\a \x01(\x04R\vsuccessorId\x12C\n" +
 	"\x14previous_second_path\x18\b \x01(\v2\x11.pathmesh.v1.PathR\x12previousSecondPath\x12=\n" +
-	"\x1bprevious_second_path_paused\x18\t \x01(\bR\x18previousSecondPathPaused\"\x94\x01\n" +
+	"\x1bprevious_second_path_paused\x18\t \x01(\bR\x18previousSecondPathPaused\x12\x1a\n" +
+	"\brestored\x18\n" +
+	" \x01(\bR\brestored\"\x94\x01\n" +
 	"\x10ListFlowsRequest\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1b\n" +

@@ -71,7 +71,7 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 
 // findOpenPath returns a permitted path that both ends could use for long enough to
 // place flow on it, and that period, which is part of interval and ends no earlier than minEndTime.
-// If lastSite is not 0, a path to any other site must last failover_delay longer, because service_affinity forbids it until then.
+// If lastSite is not 0, a path to any other site must last at least failover_delay, because service_affinity forbids it until then.
 func (c *checker) findOpenPath(
 	flow *flowLog, interval history.Interval, minEndTime time.Duration, lastSite mesh.SiteID,
 ) (mesh.Path, history.Interval, bool) {
@@ -81,15 +81,15 @@ func (c *checker) findOpenPath(
 			if serving.Length() <= maxDetectionTime || serving.End < minEndTime {
 				continue
 			}
-			var extraTime time.Duration
+			waitTime := maxDetectionTime
 			if service := flow.Destination.Service; service != 0 && lastSite != 0 && site != lastSite {
-				extraTime = c.model.Topology.Services[service-1].FailoverDelay
+				waitTime = max(waitTime, c.model.Topology.Services[service-1].FailoverDelay)
 			}
 			for path, period := range c.listDeliveringPaths(flow, site, serving) {
 				// A destination that knows nothing of the flow has no reason to open its NAT.
 				period.Start = c.findOpenTime(flow.Source, path, period.Start)
 				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
-				if period.End >= minEndTime && period.Length() > maxDetectionTime+setupTime+extraTime+c.getTolerance() {
+				if period.End >= minEndTime && period.Length() > waitTime+setupTime+c.getTolerance() {
 					return path, period, true
 				}
 			}

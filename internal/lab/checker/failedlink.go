@@ -17,7 +17,7 @@ const maxDetectionTime = 3 * time.Second
 func (c *checker) checkFailedLink(flow *flowLog) {
 	for _, event := range flow.pathEvents {
 		for _, path := range [...]mesh.Path{event.To, event.ToSecond} {
-			if event.isDecision && event.IsAdded(path) {
+			if event.chooses(path) {
 				c.checkPathStart(flow, event, path)
 			}
 		}
@@ -37,7 +37,7 @@ func (c *checker) checkPathStart(flow *flowLog, decision pathEvent, path mesh.Pa
 	}
 	detail := fmt.Sprintf("%s with reason %v on [%s], which has delivered no round trip since %v",
 		decision.Kind, decision.Reason, c.model.FormatPath(flow.Source, path), max(onset, 0))
-	if decision.Kind != history.FlowPlaced && !decision.isReopening || path != decision.To {
+	if decision.Kind != history.FlowPlaced && !decision.IsPlacement || path != decision.To {
 		c.addFlowViolation(&c.FailedLink, decision.Time, flow.Source, flow, detail)
 		return
 	}

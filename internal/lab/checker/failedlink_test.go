@@ -72,10 +72,11 @@ func TestFailedLink(t *testing.T) {
 		"every answer takes 20 s": {
 			[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), "",
 		},
-		"two rebinds restore the port": {slices.Repeat([]string{
+		"two rebinds": {slices.Repeat([]string{
 			"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}",
 		}, 2), func(b *fixture.Builder) {
-			b.AddDeliveries(fixture.LTEPath, 0, 90, 0)
+			b.AddDeliveries(fixture.LTEPath, 0, 10, 0)
+			b.AddDeliveries(fixture.LTEPath, 12.5, 90, 0)
 			placeFlow(13, 13, fixture.LTEPath)(b)
 		}, ""},
 		"99% loss": {

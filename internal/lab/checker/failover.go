@@ -50,7 +50,6 @@ func (c *checker) checkTenure(flow *flowLog, path mesh.Path, tenure history.Inte
 		return
 	}
 	route := groundtruth.NewSymmetricRoute(flow.Source, path)
-	route.OmitsUnknownRebindGap = true
 	for _, span := range groundtruth.Trace(c.model, route, tenure, deliversNothing) {
 		if !span.Class {
 			continue

@@ -61,9 +61,10 @@ func TestFailover(t *testing.T) {
 		"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}", "{at: 11s, action: rebind, uplinks: {name: east-1, carrier: lte}}",
 		"{at: 30s, action: fail, uplinks: {name: east-1, carrier: lte}}",
 	}
-	stayOnCellular := func(deliveryEnd float64) func(*fixture.Builder) {
+	stayOnCellular := func(resumeTime float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
-			b.AddDeliveries(fixture.LTEPath, 0, deliveryEnd, 0)
+			b.AddDeliveries(fixture.LTEPath, 0, 10, 0)
+			b.AddDeliveries(fixture.LTEPath, resumeTime, 30, 0)
 			b.OpenFlowTo(mesh.Destination{Site: fixture.DCWest}, "payment", 1, 90).Place(1, fixture.LTEPath).
 				Move(31, fixture.MPLSPath, mesh.ReasonPathFailed)
 		}
@@ -102,8 +103,8 @@ func TestFailover(t *testing.T) {
 		"3.1 s on a path that slows after its fault": {delayFailedPath("11s", "2s"), leaveAt("payment", 13.1), violation},
 		"6.1 s, both round trips of 2 s":             {delayAllPaths, leaveAt("payment", 16.1), ""},
 		"6.3 s, both round trips of 2 s":             {delayAllPaths, leaveAt("payment", 16.3), violation},
-		"two rebinds restore the port":               {rebindTwice, stayOnCellular(90), ""},
-		"two rebinds, and no packet afterwards":      {rebindTwice, stayOnCellular(10), "which delivered nothing from 20s"},
+		"two rebinds, and a packet after 2.9 s":      {rebindTwice, stayOnCellular(12.9), ""},
+		"two rebinds, and a packet after 3.1 s":      {rebindTwice, stayOnCellular(13.1), "which delivered nothing from 20s"},
 		"lowest priority": {listEditEvents(failUplink), func(b *fixture.Builder) {
 			b.Scenario.Events[0].Edit.Policy.Priority = new(7)
 			b.AddEdit("a", 0, 0.1, history.EditAcknowledged, 2)

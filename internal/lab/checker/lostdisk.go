@@ -74,7 +74,7 @@ func (c *checker) checkRestorationVersions(flow *flowLog) {
 		}
 		if problem != "" {
 			c.addFlowViolation(&c.VersionOrder, event.Time, flow.Source, flow, fmt.Sprintf(
-				"restored under version %d on [%s], which its peer was not using, but the gateway %s",
+				"restored under version %d on [%s], which it did not take from its peer, but the gateway %s",
 				event.Version, c.model.FormatPair(flow.Source, event.Path, event.Second), problem))
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func (c *checker) checkMeasurementAge(flow *flowLog) {
 	for _, event := range flow.pathEvents {
 		for _, path := range [...]mesh.Path{event.To, event.ToSecond} {
-			if !event.isDecision || !event.IsAdded(path) {
+			if !event.chooses(path) {
 				continue
 			}
 			c.countCheck(&c.MeasurementAge, event.Time)

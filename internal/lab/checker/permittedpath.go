@@ -13,7 +13,7 @@ import (
 func (c *checker) checkPermittedPaths(flow *flowLog) {
 	for _, decision := range flow.pathEvents {
 		for _, path := range [...]mesh.Path{decision.To, decision.ToSecond} {
-			if !decision.isDecision || !decision.IsAdded(path) {
+			if !decision.chooses(path) {
 				continue
 			}
 			c.countCheck(&c.PermittedPath, decision.Time)

@@ -14,8 +14,11 @@ type pathEvent struct {
 	history.PathChange
 	// isDecision means that the source chose the paths: it placed or moved the flow, or restored it on paths that its peer was not using.
 	isDecision bool
-	// isReopening means that the source had rebooted, so that its client opened the flow's tuple again.
-	isReopening bool
+}
+
+// chooses reports whether the event is a decision for path, which P3, P4 and the policy govern.
+func (e pathEvent) chooses(path mesh.Path) bool {
+	return e.isDecision && (e.IsAdded(path) || e.IsPlacement && path.Site != 0)
 }
 
 // isChange reports whether the event adds or replaces a path. Dropping, pausing and resuming one are no changes.
@@ -41,14 +44,14 @@ func (c *checker) classifyEvents(flow *history.FlowLog) *flowLog {
 }
 
 // classifyRestoration applies P5's rules for the restoration at index in flow.pathEvents. It is no decision if the
-// peer was using its paths. If only the peer had applied the last move, that move counts from the peer's time.
+// source took its paths from a peer that was using them. If only the peer had applied the last move, that move counts from the peer's time.
 func (c *checker) classifyRestoration(flow *flowLog, index int) {
 	restoration := &flow.pathEvents[index]
 	previous, hasPrevious := findLastEvent(flow.pathEvents[:index], func(event pathEvent) bool { return event.Site == flow.Source })
 	if !hasPrevious {
 		previous = *restoration
 	}
-	restoration.isReopening = c.hadRebooted(flow.Source, previous.Time, restoration.Time)
+	isReopening := c.hadRebooted(flow.Source, previous.Time, restoration.Time)
 	hasRestoredPaths := func(binding pathEvent) bool {
 		return !history.PathChange{From: binding.To, FromSecond: binding.ToSecond, To: restoration.To, ToSecond: restoration.ToSecond}.AddsPath()
 	}
@@ -66,7 +69,7 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 	isSameSite, lastAddition := previous.To.Site == restoration.To.Site, flow.findLastAddition(index)
 	mayBeBound, mayBeUnbound := c.findBindingStates(flow, previous.To.Site, restoration.SiteFlowEvent)
 	switch {
-	case restoration.isReopening && mayBeUnbound: // The flow is new again. Its first path is no change, but a decision.
+	case isReopening && mayBeUnbound: // The flow is new again. Its first path is no change, but a decision.
 		flow.forgetPaths(earliestTime)
 		if !mayBeBound || !isOnPeerPaths || !isSameSite {
 			return
@@ -74,7 +77,9 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 	case !isOnPeerPaths:
 		return
 	case !hasPrevious:
-	case restoration.AddsPath() && c.isUnreportedMove(flow, index, peerMove):
+	case restoration.IsPlacement && isSameSite: // The peer's paths do not change.
+		restoration.From, restoration.FromSecond = restoration.To, restoration.ToSecond
+	case !restoration.IsPlacement && restoration.AddsPath() && c.isUnreportedMove(flow, index, peerMove):
 		retimed := *restoration.FlowEvent
 		retimed.Time = min(peerMove.Time, retimed.Time)
 		restoration.FlowEvent = &retimed
@@ -84,7 +89,7 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 		// A return to an earlier path is a change, but a move that did not reach the peer before a reboot did not happen.
 		restoration.From, restoration.FromSecond = restoration.To, restoration.ToSecond
 	}
-	restoration.isDecision = false
+	restoration.isDecision = restoration.IsPlacement
 }
 
 // forgetPaths makes the first event from startTime on at each end the first of a new flow.

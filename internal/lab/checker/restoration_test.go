@@ -41,6 +41,29 @@ func TestRestorationIsDecisionUnlessPeerUsesItsPath(t *testing.T) {
 	})
 }
 
+func TestPlacementOnThePeersPathIsADecisionAndNoChange(t *testing.T) {
+	reopen := func(isPlacement bool) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.MPLSPath, 0, 10, 0)
+			b.OpenFlow(1, 90).Place(1, fixture.ISPPath).Move(2, fixture.MPLSPath, mesh.ReasonLowerCost).Bind(2.1, fixture.MPLSPath).
+				AddEvent(fixture.EastBranch, 20.1, history.FlowEvent{
+					Kind: history.FlowBound, Path: fixture.MPLSPath, Reason: mesh.ReasonWithinSLA, IsPlacement: isPlacement,
+				})
+		}
+	}
+	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
+		"P2 restored": {[]string{loseSourceDisk}, reopen(false), ""},
+		"P2 placed":   {[]string{loseSourceDisk}, reopen(true), "had lost its disk"},
+	})
+	runPromiseCases(t, func(p Promises) Verdict { return p.FailedLink }, map[string]promiseCase{
+		"P3 restored": {[]string{rebootSource, failUplink}, reopen(false), ""},
+		"P3 placed":   {[]string{rebootSource, failUplink}, reopen(true), "delivered no round trip"},
+	})
+	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
+		"P5 placed": {[]string{rebootSource}, reopen(true), ""},
+	})
+}
+
 func TestMoveThatOnlyPeerAppliedCountsFromThen(t *testing.T) {
 	moveAgainAt := func(instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
@@ -151,9 +174,9 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 	}
 	const cutSite = "{at: 12s, for: 30s, action: partition, side: {name: dc-west}}"
 	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
-		"6 s for a silent site":  {[]string{rebootSource, cutSite}, reopenAt(26), ""},
-		"10 s for a silent site": {[]string{rebootSource, cutSite}, reopenAt(30), "got no decision"},
-		"6 s for a live site":    {[]string{rebootSource}, reopenAt(26), "got no decision"},
+		"3 s for a silent site": {[]string{rebootSource, cutSite}, reopenAt(23), ""},
+		"6 s for a silent site": {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
+		"6 s for a live site":   {[]string{rebootSource}, reopenAt(26), "got no decision"},
 	})
 }
 

@@ -11,12 +11,13 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 const (
-	// maxQuietSpreadTime applies if, for maxSpreadTime, no link has been overloaded and the only faults have been lasting kills.
+	// maxQuietSpreadTime applies if, for maxSpreadTime, no link between the two sites and the relays has been overloaded, and the only faults have been lasting kills.
 	maxQuietSpreadTime = time.Second
 	// maxSpreadTime applies while a path with a delivery of minSpreadDelivery and a round trip of maxSpreadRoundTrip joins the two sites.
 	maxSpreadTime      = 15 * time.Second
@@ -45,6 +46,7 @@ type routeTrace struct {
 	prefix           netip.Prefix
 	versions         []routeVersion
 	periods          []history.RoutePeriod
+	crossedLinks     map[underlay.LinkID]bool // nil until listCrossedLinks is called
 }
 
 // checkRoutes checks the promise routes on the samples of the scenario's watched prefixes.
@@ -57,7 +59,7 @@ func (c *checker) checkRoutes() {
 			c.checkRoutePermission(observer, periods)
 			for _, origin := range h.Scenario.AnnouncingSites {
 				if isPermittedRoute(h.Scenario, origin, prefix) {
-					trace := &routeTrace{observer, origin, prefix, versions[origin], periods}
+					trace := &routeTrace{observer: observer, origin: origin, prefix: prefix, versions: versions[origin], periods: periods}
 					c.checkRouteOrder(trace)
 					c.allowForLateHosts(func() []mesh.SiteID { return append([]mesh.SiteID{observer, origin}, c.model.Relays...) },
 						func(c *checker) { c.checkRouteSpread(trace) })
@@ -183,7 +185,7 @@ func (c *checker) findLateSpread(trace *routeTrace, stale history.Interval) (end
 			connectedTime = instant + spreadSampleInterval
 		case instant-connectedTime >= maxSpreadTime:
 			return instant, maxSpreadTime
-		case instant-connectedTime >= maxQuietSpreadTime && c.isQuiet(history.Interval{Start: instant - maxSpreadTime, End: instant}):
+		case instant-connectedTime >= maxQuietSpreadTime && c.isQuiet(trace, history.Interval{Start: instant - maxSpreadTime, End: instant}):
 			return instant, maxQuietSpreadTime
 		}
 	}
@@ -203,9 +205,9 @@ func (c *checker) areConnected(trace *routeTrace, instant time.Duration) bool {
 	return false
 }
 
-// isQuiet reports whether interval has no overloaded link, and no fault but kills that span all of it.
-func (c *checker) isQuiet(interval history.Interval) bool {
-	return !c.hasOverload(interval) && !slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
+// isQuiet reports whether interval has no overloaded link that the route may cross, and no fault but kills that span all of it.
+func (c *checker) isQuiet(trace *routeTrace, interval history.Interval) bool {
+	return !c.hasOverload(trace, interval) && !slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
 		isLastingKill := activation.Event.Action == scenario.ActionKill && activation.Start <= interval.Start && activation.End >= interval.End
 		if activation.Event.Action == scenario.ActionRebind {
 			return interval.Contains(activation.Start)
@@ -215,12 +217,30 @@ func (c *checker) isQuiet(interval history.Interval) bool {
 }
 
 // hasOverload relies on an overloaded link's queue changing, and so being sampled, at least once in interval.
-func (c *checker) hasOverload(interval history.Interval) bool {
-	links := c.model.History.Links
-	for index := sort.Search(len(links), func(index int) bool { return links[index].Time >= interval.Start }); index < len(links); index++ {
-		if links[index].Overloaded || links[index].Time >= interval.End {
-			return links[index].Time < interval.End
+func (c *checker) hasOverload(trace *routeTrace, interval history.Interval) bool {
+	links, crossedLinks := c.model.History.Links, c.listCrossedLinks(trace)
+	index := sort.Search(len(links), func(index int) bool { return links[index].Time >= interval.Start })
+	for ; index < len(links) && links[index].Time < interval.End; index++ {
+		if links[index].Overloaded && crossedLinks[links[index].Link] {
+			return true
 		}
 	}
 	return false
+}
+
+// listCrossedLinks returns the links of all tunnels between the origin, the relays and the observer.
+func (c *checker) listCrossedLinks(trace *routeTrace) map[underlay.LinkID]bool {
+	if trace.crossedLinks != nil {
+		return trace.crossedLinks
+	}
+	trace.crossedLinks = map[underlay.LinkID]bool{}
+	sites := append([]mesh.SiteID{trace.origin, trace.observer}, c.model.Relays...)
+	for _, sender := range sites {
+		for _, receiver := range sites {
+			for _, link := range c.model.ListTunnelLinks(sender, receiver) {
+				trace.crossedLinks[link] = true
+			}
+		}
+	}
+	return trace.crossedLinks
 }

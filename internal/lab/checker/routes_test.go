@@ -51,6 +51,11 @@ func TestRoutes(t *testing.T) {
 			recordRoute(0.9, 22)(b)
 			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastMPLSTrunkOut, Overloaded: true})
 		}, ""},
+		"overloaded uplink of another branch": {events, func(b *fixture.Builder) {
+			recordRoute(0.9, 22)(b)
+			links := underlay.NewNetwork(b.Scenario.Topology).AppendPathLinks(nil, fixture.WestBranch, fixture.MPLSPath)
+			b.SetLinkState(19, underlay.LinkState{Link: links[0], Overloaded: true})
+		}, "connected for over 1s"},
 		"route is not permitted": {
 			[]string{"{action: announce, sites: {name: dc-west}, prefixes: [100.0.0.0/8]}"}, recordRoute(0.5), "outside that site's permitted prefixes",
 		},

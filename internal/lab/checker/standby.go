@@ -8,14 +8,16 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// A standby is down once a few requests have timed out. It takes loss of at least minDownLoss, or a rise in delay of minDownDelay, to cause that.
+// A standby is down once a few requests have timed out. Besides a failure, a rise in its round-trip time of minDownDelay causes that.
 const (
-	minDownLoss  = 0.05
 	minDownDelay = 100 * time.Millisecond
+	// delaySampleInterval is the resolution at which such a rise is found.
+	delaySampleInterval = 20 * time.Millisecond
 )
 
 // checkStandbys checks the rules of P5 for the standbys of each end: the policy permits them, P4 governs their
@@ -42,7 +44,7 @@ func (c *checker) checkStandbys(flow *flowLog) {
 		})
 		if hasMoved || previous.Path.Site != period.Path.Site || previous.IsReturn != period.IsReturn {
 			replacementTimes = nil
-		} else if previous.Path != period.Path && !c.mayHaveBeenDown(flow.Source, previous, period.Start) {
+		} else if previous.Path != period.Path && !c.mayHaveBeenDown(flow.Source, previous.Path, period.Start) {
 			replacementTimes = append(replacementTimes, period.Start)
 			report(&c.Dwell, describeEarlyReplacement(replacementTimes, c.getTolerance()))
 		}
@@ -84,24 +86,29 @@ func (c *checker) findStandbyAgeProblem(source mesh.SiteID, path mesh.Path, wind
 	return c.findDeliveryProblem(source, path, window, mesh.MaxMeasurementAge)
 }
 
-// mayHaveBeenDown reports whether the standby of period was impaired, or a gateway at its ends could not answer,
-// at some time from the start of period until endTime. As for a move, the verdict may follow the fault by failureLookback.
-func (c *checker) mayHaveBeenDown(source mesh.SiteID, period groundtruth.StandbyPeriod, endTime time.Duration) bool {
-	interval := history.NewClosedInterval(min(period.Start, endTime-failureLookback), endTime)
-	for _, site := range []mesh.SiteID{source, period.Path.Site} {
+// mayHaveBeenDown reports whether the requests of either end may have timed out on standby
+// recently enough for a decision at replacementTime (P4).
+func (c *checker) mayHaveBeenDown(source mesh.SiteID, standby mesh.Path, replacementTime time.Duration) bool {
+	interval := history.NewClosedInterval(replacementTime-mesh.MaxMeasurementAge, replacementTime)
+	for _, site := range []mesh.SiteID{source, standby.Site} {
 		for state := range c.model.ListProcessStates(site, interval) {
 			if state != history.ProcessRunning {
 				return true
 			}
 		}
 	}
-	healthyLatency := c.model.HealthyNetwork.MeasurePath(source, period.Path, underlay.EmptyQueues).Latency()
-	isImpaired := func(quality underlay.Quality) bool {
-		isInLossBurst := quality.RoundTripDelivery() == 0 // Loss is only the mean over the bursts.
-		return isInLossBurst || quality.Loss() >= minDownLoss || quality.Latency() >= healthyLatency+minDownDelay
+	route := groundtruth.NewSymmetricRoute(source, standby)
+	if slices.ContainsFunc(groundtruth.Trace(c.model, route, interval, isFailed), func(span groundtruth.Span[bool]) bool { return span.Class }) {
+		return true
 	}
-	spans := groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(source, period.Path), interval, isImpaired)
-	return slices.ContainsFunc(spans, func(span groundtruth.Span[bool]) bool { return span.Class })
+	minLatency := scenario.Forever
+	for instant := interval.Start; instant < interval.End; instant += delaySampleInterval {
+		latency := c.model.MeasureRoute(route, instant).Latency()
+		if minLatency = min(minLatency, latency); latency-minLatency >= minDownDelay {
+			return true
+		}
+	}
+	return false
 }
 
 // describeEarlyReplacement returns "" unless the last two of replacementTimes are within one dwell time.

@@ -55,13 +55,19 @@ func TestWorkingStandbyIsReplacedOnceInADwellTime(t *testing.T) {
 				CopyOnStandby(fixture.EastBranch, fixture.ISPPath, 20, 21, 0).CopyOnStandby(fixture.EastBranch, fixture.LTEPath, 22, 23, 0)
 		}
 	}
+	degradeLTE := func(fault string) []string {
+		return []string{"{at: 20400ms, action: degrade, uplinks: {name: east-1, carrier: lte}, " + fault + "}"}
+	}
 	bursts := []string{"{at: 15s, action: degrade, trunk: {region: east, carrier: isp}, loss: 3%, loss_burst: 300ms}"}
 	runPromiseCases(t, func(promises Promises) Verdict { return promises.Dwell }, map[string]promiseCase{
-		"it was in a loss burst": {events: bursts, record: recordBurst(true)},
-		"between loss bursts":    {events: bursts, record: recordBurst(false), expectedDetail: "in place of one that worked"},
-		"after 30 s":             {record: record(50)},
-		"after 29 s":             {record: record(49), expectedDetail: "in place of one that worked"},
-		"it was down":            {events: []string{"{at: 20500ms, action: fail, uplinks: {name: east-1, carrier: lte}}"}, record: record(22)},
-		"its far end was paused": {events: []string{"{at: 20500ms, for: 1s, action: pause, sites: {name: dc-west}}"}, record: record(22)},
+		"it was in a loss burst":      {events: bursts, record: recordBurst(true)},
+		"between loss bursts":         {events: bursts, record: recordBurst(false), expectedDetail: "in place of one that worked"},
+		"after 30 s":                  {record: record(50)},
+		"after 29 s":                  {record: record(49), expectedDetail: "in place of one that worked"},
+		"it was down":                 {events: []string{"{at: 20500ms, action: fail, uplinks: {name: east-1, carrier: lte}}"}, record: record(22)},
+		"it had 10% loss":             {events: degradeLTE("loss: 10%"), record: record(22), expectedDetail: "in place of one that worked"},
+		"its delay rose":              {events: degradeLTE("delay: 60ms"), record: record(22)},
+		"its delay rose 11 s earlier": {events: degradeLTE("delay: 60ms"), record: record(31.5), expectedDetail: "in place of one that worked"},
+		"its far end was paused":      {events: []string{"{at: 20500ms, for: 1s, action: pause, sites: {name: dc-west}}"}, record: record(22)},
 	})
 }

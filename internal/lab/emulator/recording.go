@@ -19,7 +19,7 @@ type siteDelivery struct {
 
 func (p *packet) describeDelivery(arrivalTime time.Duration) siteDelivery {
 	return siteDelivery{site: p.tunnel.To.Site, Delivery: history.Delivery{
-		From: p.tunnel.From, To: p.tunnel.To.Index, Ports: [2]uint16{p.source.Port(), p.destination.Port()},
+		From: p.tunnel.From, To: p.tunnel.To.Index, Addresses: history.NewPublicAddresses(p.source, p.destination),
 		SendTime: p.sendTime, ArrivalTime: arrivalTime,
 	}}
 }

@@ -115,7 +115,7 @@ func (m *Model) affectsTunnel(activation *Activation, tunnel underlay.Tunnel, in
 	case scenario.ActionKill, scenario.ActionPause:
 		return activation.sites[tunnel.From.Site] || activation.sites[tunnel.To.Site]
 	case scenario.ActionRebind:
-		isBlocked, _ := m.getNATState(tunnel, instant, history.MaxDeliveryGap)
+		isBlocked, _ := m.getNATState(tunnel, instant)
 		return crossesLink && isBlocked
 	default:
 		return crossesLink

@@ -92,8 +92,7 @@ func (m *Model) buildRebinds() {
 
 // getNATState reports whether the receiver's NAT blocks tunnel at instant, and a period for which that answer holds.
 // After either end rebinds, it blocks the tunnel until a packet arrives with the new address.
-// unknownGap is assumed for that time if the history only bounds it by history.MaxDeliveryGap.
-func (m *Model) getNATState(tunnel underlay.Tunnel, instant, unknownGap time.Duration) (isBlocked bool, period history.Interval) {
+func (m *Model) getNATState(tunnel underlay.Tunnel, instant time.Duration) (isBlocked bool, period history.Interval) {
 	period = history.Interval{Start: -scenario.Forever, End: scenario.Forever}
 	if len(m.rebinds) == 0 || !m.Topology.Uplink(tunnel.To).NAT {
 		return false, period
@@ -109,10 +108,6 @@ func (m *Model) getNATState(tunnel underlay.Tunnel, instant, unknownGap time.Dur
 		return false, period
 	}
 	for _, delivery := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
-		// Two rebinds with no packet between them restore the port, so one period spans both and only bounds the gap.
-		if gapEnd := period.Start + history.MaxDeliveryGap; delivery.Start < period.Start && delivery.End-delivery.MinDelay >= gapEnd {
-			delivery.Start = period.Start + unknownGap
-		}
 		if !belongsToTunnel(delivery, tunnel) || !period.Contains(delivery.Start) {
 			continue
 		}

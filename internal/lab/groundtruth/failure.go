@@ -19,7 +19,7 @@ func (m *Model) FindFailureOnset(route Route, instant time.Duration) time.Durati
 		if m.Topology.GetCarrier(tunnel.From).Network != m.Topology.GetCarrier(tunnel.To).Network {
 			return -scenario.Forever
 		}
-		if isBlocked, period := m.getNATState(tunnel, instant, route.getUnknownRebindGap()); isBlocked && route.isBlockedByRebind(m, tunnel) {
+		if isBlocked, period := m.getNATState(tunnel, instant); isBlocked && route.isBlockedByRebind(m, tunnel) {
 			onset = min(onset, period.Start)
 		}
 		if tunnel.To.Site != route.Source {

@@ -2,9 +2,7 @@ package groundtruth
 
 import (
 	"cmp"
-	"time"
 
-	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -22,15 +20,6 @@ type Route struct {
 	HasIndependentCopies bool
 	// OpensNAT means that a rebind blocks only a tunnel with a NAT at both ends, because one packet opens any other again.
 	OpensNAT bool
-	// OmitsUnknownRebindGap means that a rebind blocks a tunnel only for as long as the history proves, instead of as long as it permits.
-	OmitsUnknownRebindGap bool
-}
-
-func (r Route) getUnknownRebindGap() time.Duration {
-	if r.OmitsUnknownRebindGap {
-		return 0
-	}
-	return history.MaxDeliveryGap
 }
 
 func (r Route) isBlockedByRebind(m *Model, tunnel underlay.Tunnel) bool {
@@ -47,7 +36,7 @@ func (r Route) HasCopies() bool { return r.ForwardCopy.Site != 0 || r.ReturnCopy
 
 // WithoutCopies returns the route of the first paths.
 func (r Route) WithoutCopies() Route {
-	return Route{Source: r.Source, Forward: r.Forward, Return: r.Return, IsExpedited: r.IsExpedited, OmitsUnknownRebindGap: r.OmitsUnknownRebindGap}
+	return Route{Source: r.Source, Forward: r.Forward, Return: r.Return, IsExpedited: r.IsExpedited}
 }
 
 // GetSecondRoute returns the route of the copies, which r must have. A direction without copies has the other's path.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -12,6 +13,19 @@ import (
 func (m *Model) appendTunnelLinks(links []underlay.LinkID, tunnel underlay.Tunnel) []underlay.LinkID {
 	path := mesh.Path{Site: tunnel.To.Site, Local: tunnel.From.Index, Remote: tunnel.To.Index}
 	return m.HealthyNetwork.AppendPathLinks(links, tunnel.From.Site, path)
+}
+
+// ListTunnelLinks returns the links that the tunnels from sender to receiver cross, some of them repeatedly.
+func (m *Model) ListTunnelLinks(sender, receiver mesh.SiteID) (links []underlay.LinkID) {
+	for from := range mesh.UplinkIndex(len(m.Topology.Site(sender).Uplinks)) {
+		for to := range mesh.UplinkIndex(len(m.Topology.Site(receiver).Uplinks)) {
+			tunnel := underlay.Tunnel{From: scenario.UplinkID{Site: sender, Index: from}, To: scenario.UplinkID{Site: receiver, Index: to}}
+			if sender != receiver && m.Topology.GetCarrier(tunnel.From).Network == m.Topology.GetCarrier(tunnel.To).Network {
+				links = m.appendTunnelLinks(links, tunnel)
+			}
+		}
+	}
+	return links
 }
 
 // Span is a maximal interval in which a route's quality has one class.
@@ -94,7 +108,7 @@ func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 			segment.addDisturbances(index, tunnel, instant)
 		}
 		if route.isBlockedByRebind(m, tunnel) {
-			addCondition(m.getNATState(tunnel, instant, route.getUnknownRebindGap()))
+			addCondition(m.getNATState(tunnel, instant))
 		}
 		for _, site := range [...]mesh.SiteID{tunnel.From.Site, tunnel.To.Site} {
 			if state, period := m.GetProcessState(site, instant); site != route.Source {

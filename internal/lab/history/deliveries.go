@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -19,12 +20,19 @@ const (
 	deliveryBatchSize = 256
 )
 
+// PublicAddresses are the IPv4 addresses of a packet's source and destination. A change reveals a NAT rebind.
+type PublicAddresses [2][4]byte
+
+// NewPublicAddresses returns the addresses of two IPv4 endpoints.
+func NewPublicAddresses(source, destination netip.AddrPort) PublicAddresses {
+	return PublicAddresses{source.Addr().As4(), destination.Addr().As4()}
+}
+
 // Delivery is a packet that passed the underlay and the receiver's NAT.
 type Delivery struct {
-	From scenario.UplinkID
-	To   mesh.UplinkIndex
-	// Ports are the public source and destination ports. A change reveals a NAT rebind.
-	Ports                 [2]uint16
+	From                  scenario.UplinkID
+	To                    mesh.UplinkIndex
+	Addresses             PublicAddresses
 	SendTime, ArrivalTime time.Duration
 }
 
@@ -37,14 +45,14 @@ type tunnelKey struct {
 // deliveredPacket is a Delivery in half a cache line.
 type deliveredPacket struct {
 	tunnel                tunnelKey
-	ports                 [2]uint16
+	addresses             PublicAddresses
 	sendTime, arrivalTime time.Duration
 }
 
 // tunnelState is the open DeliveryPeriod of one tunnel.
 type tunnelState struct {
 	periodIndex int32 // in deliveryLog.periods
-	ports       [2]uint16
+	addresses   PublicAddresses
 	sendTime    time.Duration // of the newest packet
 	arrivalTime time.Duration // of the newest packet
 	minDelay    time.Duration
@@ -70,8 +78,8 @@ func (l *deliveryLog) addRestart(sender mesh.SiteID, restartTime time.Duration) 
 
 func (l *deliveryLog) addDelivery(delivery Delivery) {
 	l.pending = append(l.pending, deliveredPacket{
-		tunnel: tunnelKey{fromSite: delivery.From.Site, fromUplink: uint16(delivery.From.Index), toUplink: uint16(delivery.To)},
-		ports:  delivery.Ports, sendTime: delivery.SendTime, arrivalTime: delivery.ArrivalTime,
+		tunnel:    tunnelKey{fromSite: delivery.From.Site, fromUplink: uint16(delivery.From.Index), toUplink: uint16(delivery.To)},
+		addresses: delivery.Addresses, sendTime: delivery.SendTime, arrivalTime: delivery.ArrivalTime,
 	})
 	if len(l.pending) == deliveryBatchSize {
 		l.mergePendingPackets()
@@ -101,7 +109,7 @@ func (l *deliveryLog) mergePacket(tunnel *tunnelState, packet deliveredPacket) {
 	restartTime, hasRestarted := l.restartTimes[packet.tunnel.fromSite]
 	isFromNewProcess := hasRestarted && tunnel.sendTime < restartTime && restartTime <= packet.sendTime
 	switch {
-	case !isFromNewProcess && packet.ports == tunnel.ports && packet.arrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
+	case !isFromNewProcess && packet.addresses == tunnel.addresses && packet.arrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
 		(delay-tunnel.minDelay).Abs() <= maxDelayChange:
 		tunnel.sendTime, tunnel.arrivalTime, tunnel.minDelay = packet.sendTime, packet.arrivalTime, min(tunnel.minDelay, delay)
 	default:
@@ -116,7 +124,7 @@ func (l *deliveryLog) openPeriod(packet deliveredPacket) tunnelState {
 		ToUplink: mesh.UplinkIndex(packet.tunnel.toUplink), Start: packet.arrivalTime,
 	})
 	return tunnelState{
-		periodIndex: int32(len(l.periods) - 1), ports: packet.ports,
+		periodIndex: int32(len(l.periods) - 1), addresses: packet.addresses,
 		sendTime: packet.sendTime, arrivalTime: packet.arrivalTime, minDelay: packet.arrivalTime - packet.sendTime,
 	}
 }

@@ -26,7 +26,7 @@ func TestRecorderMergesPacketsIntoPeriods(t *testing.T) {
 			Delivery{SendTime: 1001 * ms, ArrivalTime: 3001 * ms}, []DeliveryPeriod{first, {Start: 3001 * ms, End: 3001 * ms, MinDelay: 2000 * ms}},
 		},
 		"NAT rebind": {Delivery{
-			Ports: [2]uint16{0, 1}, SendTime: 1100 * ms, ArrivalTime: 1100 * ms,
+			Addresses: PublicAddresses{1: {127, 68, 0, 1}}, SendTime: 1100 * ms, ArrivalTime: 1100 * ms,
 		}, []DeliveryPeriod{first, {Start: 1100 * ms, End: 1100 * ms}}},
 		"another tunnel": {
 			Delivery{To: 1, SendTime: 1100 * ms, ArrivalTime: 1100 * ms}, []DeliveryPeriod{first, {ToUplink: 1, Start: 1100 * ms, End: 1100 * ms}},

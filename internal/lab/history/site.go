@@ -80,6 +80,8 @@ type FlowEvent struct {
 	Provisional    bool            `json:"provisional,omitempty"`
 	Version        uint64          `json:"version,omitempty"`
 	MeasurementAge time.Duration   `json:"measurement_age_ns,omitempty"`
+	// IsPlacement marks a FlowBound of a rebooted source that chose the paths, and did not get them from its peer.
+	IsPlacement bool `json:"placement,omitempty"`
 }
 
 // AppliedVersion is a gateway's report of its applied version: one after each

@@ -172,7 +172,7 @@ func (n *Network) deliverPackets(a *attachment) {
 		}
 		a.countControlBytesLocked(p.tunnel.To.Index, p)
 		n.options.RecordDelivery(a.site, history.Delivery{
-			From: p.tunnel.From, To: p.tunnel.To.Index, Ports: [2]uint16{p.source.Port(), p.destination.Port()},
+			From: p.tunnel.From, To: p.tunnel.To.Index, Addresses: history.NewPublicAddresses(p.source, p.destination),
 			SendTime: p.sendTime, ArrivalTime: now,
 		})
 		receiver := netip.AddrPortFrom(underlay.GetLocalAddress(p.tunnel.To), GatewayPort)

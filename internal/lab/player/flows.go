@@ -81,7 +81,7 @@ func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 		return
 	}
 	if flow.state == flowReopening && event.Kind == history.FlowPlaced { // The checker determines whether the flow is new again.
-		event.Kind = history.FlowBound
+		event.Kind, event.IsPlacement = history.FlowBound, true
 	}
 	s.options.Recorder.RecordFlowEvent(event)
 	if event.Kind == history.FlowRefused || event.Kind == history.FlowRemoved {

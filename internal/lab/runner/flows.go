@@ -142,6 +142,8 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 	case record.Kind == history.FlowPlaced && record.Path == mesh.Path{}:
 		record.Kind = history.FlowRefused
 		s.flows.Refused++
+	case event.Restored:
+		record.Kind = history.FlowBound
 	case record.Kind == history.FlowPlaced:
 		s.flows.Placed++
 	case record.Kind == history.FlowMoved:

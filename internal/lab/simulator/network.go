@@ -57,7 +57,7 @@ func (n *node) admitPackets() {
 			continue
 		}
 		n.recorder.RecordDelivery(history.Delivery{
-			From: p.from, To: p.toUplink, Ports: [2]uint16{p.source.Port(), p.destination.Port()},
+			From: p.from, To: p.toUplink, Addresses: history.NewPublicAddresses(p.source, p.destination),
 			SendTime: p.sendTime, ArrivalTime: p.arrivalTime,
 		})
 		if n.dataPlane != nil {

@@ -131,6 +131,7 @@ func (e encoder) encodeFlowEventInto(storage *flowEventStorage, notification *fl
 		Kind: flowEventKinds[notification.Kind], BoottimeNs: int64(notification.Time), RequestId: notification.requestID,
 		Flow:         e.encodeFlowInto(&storage.flow, &notification.Info),
 		PreviousPath: e.encodePathInto(&storage.previousPath, notification.PreviousPath),
+		Restored:     notification.IsRestored,
 	}
 	message.PreviousSecondPath, message.PreviousSecondPathPaused = e.encodeSecondPath(notification.PreviousSecond)
 	switch {
