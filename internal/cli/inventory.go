@@ -31,13 +31,17 @@ func formatSiteRow(current *config.Config, site config.SiteSpec) []string {
 	if current.SiteByName(site.Name).IsPlanned() {
 		roles = append(roles, "planned")
 	}
+	if site.GatewayOf != "" {
+		roles = append(roles, "gateway of "+site.GatewayOf)
+	}
 	if site.Relay {
 		roles = append(roles, "relay")
 	}
 	for _, uplink := range site.Uplinks {
 		uplinkNames = append(uplinkNames, uplink.Name)
 	}
-	return []string{site.Name, site.Region, strings.Join(roles, ","), strings.Join(uplinkNames, ","), joinValues(site.Prefixes, ",")}
+	entry := current.SiteByName(site.Name) // A further gateway's spec omits what it shares with its site.
+	return []string{site.Name, entry.Region, strings.Join(roles, ","), strings.Join(uplinkNames, ","), joinValues(entry.Prefixes, ",")}
 }
 
 func newSiteCommand(options *globalOptions) *cobra.Command {

@@ -209,7 +209,7 @@ func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
 		}
 	}
 	if err == nil {
-		err = next.checkPolicySegments()
+		err = cmp.Or(next.checkPolicySegments(), next.checkPolicyClusters())
 	}
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		err = fieldError.Err // the path refers to an inventory file, and the message names the entry

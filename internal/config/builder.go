@@ -45,6 +45,9 @@ func (b *inventoryBuilder) build() (*inventory, error) {
 		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result",
 			changedKeyCount)
 	}
+	if err := b.expandClusters(); err != nil {
+		return nil, err
+	}
 	if err := b.finalize(b.base); err != nil {
 		return nil, err
 	}
@@ -136,13 +139,21 @@ func (b *inventoryBuilder) getSite(name string) (SiteSpec, bool) {
 }
 
 func (b *inventoryBuilder) putSite(spec SiteSpec) error {
+	first, err := b.resolveCluster(&spec)
+	if err != nil {
+		return err
+	}
+	var cluster Cluster
+	if first != nil {
+		spec.Region, cluster = first.Region, Cluster{first.ID, first.Name}
+	}
 	regionID, err := internName(&b.regions, spec.Region)
 	if err != nil {
 		return yamlfile.PrefixPath("region", err)
 	}
 	site := &Site{
 		ID: b.MaxSiteID() + 1, Name: spec.Name, RegionID: RegionID(regionID), Region: b.regions[regionID-1],
-		Relay: spec.Relay, PublicKey: spec.PublicKey, Prefixes: spec.Prefixes,
+		Relay: spec.Relay, PublicKey: spec.PublicKey, Prefixes: spec.Prefixes, Cluster: cluster,
 		SiteRouting: SiteRouting{spec.PermittedPrefixes, spec.RoutePreference, spec.RoutePreferenceByRegion},
 	}
 	if site.Uplinks, err = b.resolveUplinks(spec.Uplinks); err != nil {
@@ -217,9 +228,10 @@ func (b *inventoryBuilder) removeSite(name string) error {
 		return errors.New("a replica cannot be revoked, because the replica group is fixed; pathmesh replica replace changes its key")
 	}
 	for service := range b.Services() {
-		if index := slices.Index(service.Sites, site.ID); index >= 0 {
+		listed := service.ListedSites()
+		if index := slices.Index(listed, site.ID); index >= 0 {
 			reduced := *service
-			reduced.Sites = slices.Concat(service.Sites[:index], service.Sites[index+1:])
+			reduced.Sites, reduced.listedSites = slices.Concat(listed[:index], listed[index+1:]), nil
 			b.services[service.ID-1] = &reduced
 		}
 	}

@@ -1,18 +1,20 @@
 package config
 
 import (
+	"cmp"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // In this file, origin is the site that opens a flow, and a tuple's source is at that site. Nothing allocates.
 
-// Origin returns the names by which a policy's scope selects s, which may be nil.
+// Origin returns the names by which a policy's scope selects s, which may be nil. All gateways of a site have the same.
 func (s *Site) Origin() policy.Origin {
 	if s == nil {
 		return policy.Origin{}
 	}
-	return policy.Origin{Site: s.Name, Region: s.Region}
+	return policy.Origin{Site: cmp.Or(s.Cluster.Name, s.Name), Region: s.Region}
 }
 
 func (c *Config) getOrigin(segment mesh.SegmentID, site mesh.SiteID) policy.Origin {

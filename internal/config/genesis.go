@@ -8,7 +8,8 @@ import (
 )
 
 // NewGenesis returns version 1 of a new mesh. The site, service or carrier at index i of
-// spec has ID i+1. An error is a *yamlfile.FieldError whose path is in spec or under "policies".
+// spec has ID i+1, and the sites' further gateways follow.
+// An error is a *yamlfile.FieldError whose path is in spec or under "policies".
 func NewGenesis(spec InventorySpec, policies []policy.Spec) (*Config, error) {
 	return NewGenesisAtLevel(MaxFeatureLevel, spec, policies)
 }
@@ -20,10 +21,12 @@ func NewGenesisAtLevel(level FeatureLevel, spec InventorySpec, policies []policy
 		return nil, err
 	}
 	genesis := &Config{Version: 1, FeatureLevel: level, Policies: set, lastPolicyID: policy.ID(len(set.All()))}
+	listedSites := spec.Sites
+	spec.Sites = FlattenSites(listedSites)
 	if genesis.inventory, err = buildInventory(spec); err != nil {
-		return nil, err
+		return nil, locateGatewayError(listedSites, err)
 	}
-	if err := cmp.Or(genesis.checkSharedPrefixes(&inventory{}), genesis.checkPolicySegments()); err != nil {
+	if err := cmp.Or(genesis.checkSharedPrefixes(&inventory{}), genesis.checkPolicySegments(), genesis.checkPolicyClusters()); err != nil {
 		return nil, err
 	}
 	genesis.updateDigest()

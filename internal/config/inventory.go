@@ -33,6 +33,8 @@ type inventory struct {
 
 	// finalize derives the remaining fields.
 	relays           []mesh.SiteID
+	clusterMembers   map[mesh.SiteID][]mesh.SiteID    // by Cluster.ID; expandClusters derives it
+	clusters         map[mesh.SiteID]mesh.Destination // their implicit services
 	sitesByName      siteIndex
 	sitesByKey       siteIndex
 	routes           routetrie.Trie   // of the default segment
@@ -155,14 +157,14 @@ func (v *inventory) IsHub(id mesh.SiteID) bool {
 	return site.IsInstalled() && (site.Relay || v.IsReplica(id))
 }
 
-// MayHaveManyPeers reports whether most sites may probe the site with id: it is a hub, or serves a service.
+// MayHaveManyPeers reports whether most sites may probe the site with id: it is a hub or a member of a cluster, or serves a service.
 func (v *inventory) MayHaveManyPeers(id mesh.SiteID) bool {
 	for service := range v.Services() {
 		if slices.Contains(service.Sites, id) {
 			return true
 		}
 	}
-	return v.IsHub(id)
+	return v.IsHub(id) || v.Site(id).ClusterID() != 0
 }
 
 // HasSameInventory reports whether other has the same sites, services, carriers and operators.

@@ -215,7 +215,7 @@ func (r *reverter) removeSites(removals []Operation) {
 	for service := range r.current.Services() {
 		names, isRestored := r.restoredServices[policy.FoldName(service.Name)]
 		if !isRestored {
-			names = r.current.ListSiteNames(service.Sites)
+			names = r.current.ListSiteNames(service.ListedSites())
 		}
 		for _, name := range names {
 			serviceBySite[policy.FoldName(name)] = service.Name

@@ -69,6 +69,8 @@ func (v *inventory) DescribeDestination(destination mesh.Destination) string {
 	switch {
 	case service == nil:
 		return fmt.Sprintf("site %q", v.Site(destination.Site).Name)
+	case service.IsImplicit() && v.IsOneSite(service.Sites):
+		return fmt.Sprintf("site %q", v.Site(service.Sites[0]).Cluster.Name)
 	case service.IsImplicit():
 		return `sites "` + strings.Join(v.ListSiteNames(service.Sites), `", "`) + `"`
 	}
@@ -183,6 +185,7 @@ func (v *inventory) listChangedSegments(previous *inventory) []mesh.SegmentID {
 func (v *inventory) updateRoutes(base *inventory) (err error) {
 	v.implicitServices, v.segmentRoutes = base.implicitServices.Clone(), make([]routetrie.Trie, len(v.segments))
 	copy(v.segmentRoutes, base.segmentRoutes)
+	v.updateClusterServices(base)
 	for _, segment := range v.listChangedSegments(base) {
 		routes := &v.routes
 		if segment != mesh.DefaultSegment {
@@ -288,10 +291,10 @@ func (c *Config) checkSharedSegmentPrefixes(previous *inventory, segment mesh.Se
 			}
 			sites := c.Service(destination.Service).Sites
 			if slices.ContainsFunc(sites, func(site mesh.SiteID) bool { return c.Site(site).StatesRoutePreference() }) ||
-				previous.hasRouteToSite(segment, prefix, entry.owner.Site) {
+				previous.hasRouteToSite(segment, prefix, entry.owner.Site) || c.IsOneSite(sites) || c.Site(entry.owner.Site).IsFurtherGateway() {
 				continue
 			}
-			other := sites[slices.IndexFunc(sites, func(site mesh.SiteID) bool { return site != entry.owner.Site })]
+			other := sites[slices.IndexFunc(sites, func(site mesh.SiteID) bool { return !c.IsSameSite(site, entry.owner.Site) })]
 			first, second := mesh.Destination{Site: min(other, entry.owner.Site)}, mesh.Destination{Site: max(other, entry.owner.Site)}
 			return c.locateRouteError(entry.owner, segment, c.newAssignmentError(index, prefix, first, second,
 				"; if both reach it, give at least one of them a route_preference"))

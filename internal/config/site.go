@@ -38,6 +38,7 @@ type Site struct {
 	SiteRouting
 	// Segments lists those other than the default one, in ascending order. Prefixes and PermittedPrefixes are of the default one.
 	Segments []SiteSegment
+	Cluster  Cluster
 
 	removedUplinkNames *[mesh.MaxUplinks]string // by vacant index; nil if there are none
 	tokenGeneration    uint64                   // counts the enrollments and cancellations, each of which voids the site's earlier tokens
@@ -61,12 +62,14 @@ type Uplink struct {
 type Service struct {
 	ID       mesh.ServiceID
 	Name     string
-	Sites    []mesh.SiteID
+	Sites    []mesh.SiteID // every gateway of the listed sites
 	Prefixes []netip.Prefix
 	// FailoverDelay is the time for which its site must be unreachable before an established flow moves to another site.
 	FailoverDelay time.Duration
 	Segment       mesh.SegmentID
 	SharedWith    []mesh.SegmentID // in ascending order
+
+	listedSites []mesh.SiteID // nil stands for Sites
 }
 
 const (

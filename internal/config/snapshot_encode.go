@@ -82,7 +82,7 @@ func appendService(data []byte, service *Service) []byte {
 	if service == nil {
 		return appendString(data, "")
 	}
-	return appendList(appendList(appendString(data, service.Name), service.Sites, appendSiteID), service.Prefixes, appendPrefix)
+	return appendList(appendList(appendString(data, service.Name), service.ListedSites(), appendSiteID), service.Prefixes, appendPrefix)
 }
 
 func appendPrefix(data []byte, prefix netip.Prefix) []byte {

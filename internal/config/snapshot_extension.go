@@ -34,6 +34,8 @@ const (
 	// extensionSegments is three lists. By segment ID: name, whether it exists (1). Of sites: site ID, list of (segment ID,
 	// list of prefix, list of permitted prefix). Of services: service ID, segment ID, list of the segment IDs with which it is shared.
 	extensionSegments = 21
+	// extensionClusters is a list of: site ID of a further gateway, site ID of the first.
+	extensionClusters = 22
 	// extensionTokenGenerations is a list of: site ID, token generation.
 	extensionTokenGenerations = 30
 	// extensionSettings is a list of: scope, list of (path, value).
@@ -64,7 +66,7 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
 	data = v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
-	return v.appendSettings(v.appendTokenGenerations(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data)))))
+	return v.appendSettings(v.appendTokenGenerations(v.appendClusters(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data))))))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -120,6 +122,8 @@ func (d *snapshotDecoder) readExtensions() {
 			readList(d, len(d.builder.sites), d.readSiteRouting)
 		case extensionSegments:
 			d.readSegments()
+		case extensionClusters:
+			readList(d, len(d.builder.sites), d.readClusterMember)
 		case extensionTokenGenerations:
 			readList(d, len(d.builder.sites), d.readTokenGeneration)
 		case extensionSettings:

@@ -35,7 +35,8 @@ type CarrierSpec struct {
 // SiteSpec is the file form of a Site.
 type SiteSpec struct {
 	Name      string         `json:"name"`
-	Region    string         `json:"region"`
+	GatewayOf string         `json:"gateway_of,omitempty" level:"5"` // see cluster.go
+	Region    string         `json:"region,omitempty"`
 	Relay     bool           `json:"relay,omitempty"`
 	PublicKey PublicKey      `json:"public_key,omitzero"` // zero for a planned site
 	Prefixes  []netip.Prefix `json:"prefixes,omitempty"`
@@ -46,6 +47,8 @@ type SiteSpec struct {
 	Segments                map[string]SiteSegmentSpec `json:"segments,omitempty" level:"5"` // by name
 
 	Uplinks []UplinkSpec `json:"uplinks"`
+	// Gateways are those besides the one that Name, PublicKey and Uplinks describe. Only a file has them; see FlattenSites.
+	Gateways []GatewaySpec `json:"gateways,omitempty" level:"5"`
 }
 
 // UplinkSpec is the file form of an Uplink.
@@ -92,6 +95,9 @@ func (v *inventory) ExportSite(site *Site) SiteSpec {
 		PermittedPrefixes: site.PermittedPrefixes, RoutePreference: site.RoutePreference, Segments: v.exportSiteSegments(site),
 		RoutePreferenceByRegion: maps.Clone(site.RoutePreferenceByRegion), // fields.Apply modifies a map in place
 	}
+	if site.IsFurtherGateway() {
+		spec = SiteSpec{Name: site.Name, GatewayOf: site.Cluster.Name, Relay: site.Relay, PublicKey: site.PublicKey}
+	}
 	for _, uplink := range site.Uplinks {
 		if !uplink.IsVacant() {
 			spec.Uplinks = append(spec.Uplinks, UplinkSpec{
@@ -105,7 +111,7 @@ func (v *inventory) ExportSite(site *Site) SiteSpec {
 
 // ExportService returns the file form of service.
 func (v *inventory) ExportService(service *Service) ServiceSpec {
-	spec := ServiceSpec{Name: service.Name, Sites: v.ListSiteNames(service.Sites), Prefixes: service.Prefixes}
+	spec := ServiceSpec{Name: service.Name, Sites: v.ListSiteNames(service.ListedSites()), Prefixes: service.Prefixes}
 	spec.Segment, spec.SharedWith = getByID(v.segments, service.Segment).name, v.ListSegmentNames(service.SharedWith)
 	if service.FailoverDelay != DefaultFailoverDelay {
 		spec.FailoverDelay = new(units.Duration(service.FailoverDelay))

@@ -114,7 +114,7 @@ func (s *Speller) RespellOperation(operation Operation) Operation {
 	for index := range operation.Changes {
 		change := &operation.Changes[index]
 		switch strings.ToLower(change.Path) {
-		case serviceSitesPath:
+		case serviceSitesPath, "gateway_of":
 			change.Value = s.respellList(KindSite, change.Value)
 		case "regions":
 			change.Value = s.respellList(namespaceRegion, change.Value)
@@ -150,6 +150,12 @@ func (s *Speller) respellList(namespace Kind, list string) string {
 // RespellInventory respells every name of spec in place.
 func (s *Speller) RespellInventory(spec *InventorySpec) {
 	respell := func(namespace Kind, text *string) { *text = s.RespellName(namespace, *text) }
+	respellUplinks := func(uplinks []UplinkSpec) {
+		for index := range uplinks {
+			respell(namespaceUplink, &uplinks[index].Name)
+			respell(KindCarrier, &uplinks[index].Carrier)
+		}
+	}
 	for index := range spec.Carriers {
 		respell(KindCarrier, &spec.Carriers[index].Name)
 		respell(namespaceNetwork, &spec.Carriers[index].Network)
@@ -162,9 +168,11 @@ func (s *Speller) RespellInventory(spec *InventorySpec) {
 			delete(site.RoutePreferenceByRegion, region)
 			site.RoutePreferenceByRegion[s.RespellName(namespaceRegion, region)] = preference
 		}
-		for uplinkIndex := range site.Uplinks {
-			respell(namespaceUplink, &site.Uplinks[uplinkIndex].Name)
-			respell(KindCarrier, &site.Uplinks[uplinkIndex].Carrier)
+		respell(KindSite, &site.GatewayOf)
+		respellUplinks(site.Uplinks)
+		for index := range site.Gateways {
+			respell(KindSite, &site.Gateways[index].Name)
+			respellUplinks(site.Gateways[index].Uplinks)
 		}
 	}
 	for index := range spec.Services {

@@ -38,8 +38,10 @@ func (d *addressDetector) report(hazard config.Hazard, format string, arguments 
 // A prefix that moves whole is no takeover, because the edit must also remove it from its owner.
 func (d *addressDetector) detectAddressTakeovers() {
 	for _, site := range d.changedSites {
-		d.checkNewRoutes(site.GetPrefixes(d.segment), mesh.Destination{Site: site.ID})
-		d.checkPermittedPrefixes(site)
+		if !site.IsFurtherGateway() { // It has the addresses of its site.
+			d.checkNewRoutes(site.GetPrefixes(d.segment), mesh.Destination{Site: site.ID})
+			d.checkPermittedPrefixes(site)
+		}
 	}
 	for service := range d.next.Services() {
 		if service != d.previous.Service(service.ID) {
@@ -65,7 +67,8 @@ func (d *addressDetector) checkNewRoutes(prefixes []netip.Prefix, destination me
 // checkSharedRoute reports a site that joins the sites of prefix without a sign that this is intended, as by a typing error.
 func (d *addressDetector) checkSharedRoute(prefix netip.Prefix, id mesh.SiteID) {
 	destination, _ := d.nextRoutes.Get(prefix)
-	if id == 0 || destination.Service == 0 || d.next.Site(id).StatesRoutePreference() || d.next.IsHub(id) {
+	if id == 0 || destination.Service == 0 || d.next.Site(id).StatesRoutePreference() || d.next.IsHub(id) ||
+		d.next.IsOneSite(d.next.ListDestinationSites(destination)) {
 		return
 	}
 	if former, _ := d.previousRoutes.Get(prefix); !slices.Contains(d.previous.ListDestinationSites(former), id) {

@@ -23,6 +23,7 @@ func Export(current *config.Config) config.InventorySpec {
 			spec.Sites[index].PublicKey = config.PublicKey{}
 		}
 	}
+	spec.Sites = config.NestSites(spec.Sites)
 	return spec
 }
 
@@ -57,7 +58,7 @@ type Plan struct {
 // PlanApply gives each entry of desired exactly its fields. With prune it removes the other sites, services, operators and settings,
 // without revoking their keys, so that a wrong file can be reverted. A hazard that is not allowed is an error.
 func PlanApply(current *config.Config, desired config.InventorySpec, prune bool, allowed []config.Hazard) (Plan, error) {
-	desired.Sites = slices.Clone(desired.Sites)
+	desired.Sites = config.FlattenSites(desired.Sites)
 	if err := cmp.Or(checkReplicas(current, desired.Replicas), completeSites(current, desired.Sites)); err != nil {
 		return Plan{}, err
 	}
@@ -140,7 +141,6 @@ func diffInventories(current *config.Config, desired config.InventorySpec, prune
 		addressSpace.UnguardedPrefixes = desired.UnguardedPrefixes
 	}
 	d.operations = config.AppendUpdate(nil, config.KindAddressSpace, "", current.AddressSpace(), addressSpace)
-	// A relay precedes the sites that may need it for their paths.
 	sites := slices.SortedStableFunc(slices.Values(desired.Sites), func(a, b config.SiteSpec) int { return rankSite(a) - rankSite(b) })
 	diffEntries(d, config.KindCarrier, existing.Carriers, desired.Carriers, func(spec config.CarrierSpec) string { return spec.Name })
 	diffEntries(d, config.KindSegment, current.ExportSegments(), desired.ListSegmentSpecs(), func(spec config.SegmentSpec) string { return spec.Name })
@@ -178,8 +178,12 @@ func unsetEmptyLists(changes []fields.Field) []fields.Field {
 	return changes
 }
 
+// rankSite orders the operations on sites. A relay precedes the sites that may need it for their paths, and a site its further gateways.
 func rankSite(site config.SiteSpec) int {
-	if site.Relay {
+	switch {
+	case site.GatewayOf != "":
+		return 2
+	case site.Relay:
 		return 0
 	}
 	return 1

@@ -22,7 +22,7 @@ const (
 
 // fieldsByTitle is keyed by the lower-case letters of a column title.
 var fieldsByTitle = map[string]string{
-	"site": fieldSite, "name": fieldSite, "sitename": fieldSite, "region": "region", "relay": "relay",
+	"site": fieldSite, "name": fieldSite, "sitename": fieldSite, "region": "region", "relay": "relay", "gatewayof": "gateway_of",
 	"publickey": "public_key", "prefix": "prefixes", "prefixes": "prefixes",
 	"permittedprefix": "permitted_prefixes", "permittedprefixes": "permitted_prefixes", "routepreference": "route_preference",
 	"segment": fieldSegments, "segments": fieldSegments,
@@ -107,7 +107,7 @@ func parseHeader(titles []string) ([]column, error) {
 		isSame := func(other column) bool { return other.field == parsed.field && other.uplinkIndex == parsed.uplinkIndex }
 		if parsed.field == "" {
 			return nil, fmt.Errorf(
-				"unknown column %q, expected site, region, public_key, relay, prefixes, permitted_prefixes, route_preference, "+
+				"unknown column %q, expected site, region, public_key, relay, gateway_of, prefixes, permitted_prefixes, route_preference, "+
 					"route_preference_by_region.REGION, segments, segments.SEGMENT.prefixes, segments.SEGMENT.permitted_prefixes, "+
 					"%s or notes; start a title with # to ignore its column",
 				title, strings.Join(uplinkFields, ", "))

@@ -16,7 +16,7 @@ import (
 func PlanImport(
 	current *config.Config, fileName string, sites []Site, update bool, allowed ...config.Hazard,
 ) ([][]config.Operation, error) {
-	sites = respellSites(current, sites)
+	sites = moveGatewaysLast(respellSites(current, sites), func(site Site) bool { return site.GatewayOf != "" })
 	imported, err := applySites(current, fileName, sites)
 	if err != nil {
 		return nil, err
@@ -39,7 +39,9 @@ func PlanImport(
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
 	// Updates precede creations, because they may release a prefix that a new site takes.
-	batches, err := inventoryplan.SplitIntoEdits(current, append(moveRelaysFirst(imported, updates), moveRelaysFirst(imported, creations)...), allowed)
+	operations := append(moveRelaysFirst(imported, updates), moveRelaysFirst(imported, creations)...)
+	operations = moveGatewaysLast(operations, func(operation config.Operation) bool { return imported.SiteByName(operation.Name).IsFurtherGateway() })
+	batches, err := inventoryplan.SplitIntoEdits(current, operations, allowed)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
@@ -57,6 +59,12 @@ func moveRelaysFirst(imported *config.Config, operations []config.Operation) []c
 		}
 	}
 	return append(relays, others...)
+}
+
+// moveGatewaysLast orders items so that a site precedes its further gateways.
+func moveGatewaysLast[Item any](items []Item, isFurtherGateway func(Item) bool) []Item {
+	gateways := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return !isFurtherGateway(item) })
+	return append(slices.DeleteFunc(slices.Clone(items), isFurtherGateway), gateways...)
 }
 
 func respellSites(current *config.Config, sites []Site) []Site {

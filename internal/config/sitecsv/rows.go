@@ -128,7 +128,7 @@ func (s *Site) mergeFields(changes []fields.Field) error {
 		if err := fields.Apply(&s.SiteSpec, []fields.Field{change}); err != nil {
 			return err
 		}
-		isUnchanged := strings.EqualFold(s.Region, previous.Region) && s.Relay == previous.Relay &&
+		isUnchanged := strings.EqualFold(s.Region, previous.Region) && s.Relay == previous.Relay && strings.EqualFold(s.GatewayOf, previous.GatewayOf) &&
 			s.PublicKey == previous.PublicKey && slices.Equal(s.Prefixes, previous.Prefixes) &&
 			slices.Equal(s.PermittedPrefixes, previous.PermittedPrefixes) && s.RoutePreference == previous.RoutePreference &&
 			maps.Equal(s.RoutePreferenceByRegion, previous.RoutePreferenceByRegion) && reflect.DeepEqual(s.Segments, previous.Segments)

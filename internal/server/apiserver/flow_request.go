@@ -154,7 +154,7 @@ func resolveDestination(active *rib.Table, message *pathmeshv1.OpenFlowRequest, 
 		if err == nil && active.Segment != mesh.DefaultSegment && !active.Site(site).ListsSegment(active.Segment) {
 			return mesh.Destination{}, newSegmentError(active, "site", message.GetSite())
 		}
-		return mesh.Destination{Site: site}, err
+		return active.GetSiteDestination(site), err
 	case message.GetService() != "":
 		return resolveService(active, message.GetService(), address)
 	case !address.IsValid():
