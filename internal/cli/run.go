@@ -1,17 +1,17 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/daemon"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/sys/systemd"
 )
 
 func newRunCommand(*globalOptions) *cobra.Command {
@@ -34,10 +34,19 @@ func newRunCommand(*globalOptions) *cobra.Command {
 	return command
 }
 
-func runGateway(command *cobra.Command, settingsPath string) error {
+func runGateway(command *cobra.Command, settingsPath string) (err error) {
 	reloadSignals, restartSignals := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(restartSignals, syscall.SIGUSR2)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
+	// By default, a write to standard error ends the process once the pipe's reader has exited.
+	signal.Ignore(syscall.SIGPIPE)
+	inheritance := daemon.TakeInheritance()
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n\n%s", cause, debug.Stack())
+		}
+		err = inheritance.RevertProgram(err, settingsPath)
+	}()
 	gatewaySettings, err := settings.Load(settingsPath)
 	if err != nil {
 		return err
@@ -46,36 +55,8 @@ func runGateway(command *cobra.Command, settingsPath string) error {
 	if err != nil {
 		return err
 	}
-	// By default, a write to standard error ends the process once the pipe's reader has exited.
-	signal.Ignore(syscall.SIGPIPE)
-	err = daemon.Run(command.Context(), daemon.Options{
-		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
-		ReloadSignals: reloadSignals, Restart: daemon.Restart{Signals: restartSignals, Program: program},
+	return daemon.Run(command.Context(), daemon.Options{
+		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: systemd.NotifyReady,
+		ReloadSignals: reloadSignals, Restart: daemon.Restart{Signals: restartSignals, Program: program, Inheritance: inheritance},
 	})
-	if restart, isRestart := errors.AsType[*daemon.RestartError](err); isRestart {
-		select {
-		case <-command.Context().Done(): // A signal to stop has followed.
-			return nil
-		default:
-			return restart.Execute()
-		}
-	}
-	return err
-}
-
-// notifySystemd reports readiness by the sd_notify protocol, if systemd asked for it.
-func notifySystemd() error {
-	socketPath := os.Getenv("NOTIFY_SOCKET")
-	if socketPath == "" {
-		return nil
-	}
-	connection, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: socketPath})
-	if err == nil {
-		defer connection.Close()
-		_, err = connection.Write([]byte("READY=1"))
-	}
-	if err != nil {
-		return fmt.Errorf("report readiness to $NOTIFY_SOCKET: %w", err)
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ package daemon
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,6 +24,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/legacy"
@@ -86,21 +88,40 @@ type daemon struct {
 
 	routeInstaller *kernelroute.Installer // nil without a forwarder
 	devices        *forwarder.DeviceSet   // likewise
-	inherited      inheritance
+	dataPlane      *forwarder.Forwarder   // likewise
+	codec          *datapath.Codec        // likewise
+	inherited      *Inheritance
+	handover       *handover // nil unless the gateway stops for a restart
 
 	hugePages hugepage.HeapRange // empty unless Options.OwnsProcess is set
 }
 
-// Run runs a gateway until ctx is done or a part of it fails.
+// Run runs a gateway until ctx is done or a part of it fails. After a signal of options.Restart, it executes the next program.
 func Run(ctx context.Context, options Options) error {
 	var format logFormat
 	format.set(options.Settings.LogLevel, options.Settings.LogJSON)
 	logger, stopLogger := newLogger(options.LogOutput, &format)
-	defer stopLogger()
 	d := &daemon{settings: options.Settings, live: newLiveSettings(options, logger, &format), logger: logger, problems: readiness.NewTracker(logger)}
-	d.inherited = takeInheritance()
-	defer d.runCleanups()
+	if d.inherited = options.Restart.Inheritance; d.inherited == nil {
+		d.inherited = newInheritance(nil)
+	}
+	err := d.run(ctx, options)
+	var descriptors []int
+	if err == nil && d.handover != nil {
+		descriptors = d.finishHandover()
+	}
+	stopLogger()
+	if descriptors != nil {
+		return handOver(ctx, descriptors, options)
+	}
+	return err
+}
 
+func (d *daemon) run(ctx context.Context, options Options) error {
+	defer d.runCleanups()
+	if d.inherited.err != nil {
+		d.logger.Warn("the handover is incomplete", "error", d.inherited.err)
+	}
 	if options.OwnsProcess {
 		d.tuneHeap()
 	}
@@ -118,16 +139,20 @@ func Run(ctx context.Context, options Options) error {
 		d.tuneRuntime()
 	}
 	d.recordGuardFile(options.SettingsPath)
-	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name,
+	d.inherited.confirmStart()
+	d.logger.Info("gateway started", "site", d.genesis.Site(d.site).Name,
 		"software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
-	defer logger.Info("gateway stopped")
-	group, ctx := errgroup.WithContext(ctx)
+	defer d.logger.Info("gateway stopped")
+	group, taskCtx := errgroup.WithContext(context.WithoutCancel(ctx))
 	for _, task := range d.tasks {
-		group.Go(func() error { return task(ctx) })
+		group.Go(func() error { return task(taskCtx) })
 	}
-	group.Go(func() error { return d.awaitRestart(ctx, options) })
+	group.Go(func() error { return d.awaitStop(ctx, taskCtx, options) })
 	group.Go(options.OnStarted)
-	return group.Wait()
+	if err := group.Wait(); !errors.Is(err, errStopRequested) {
+		return err
+	}
+	return nil
 }
 
 func (d *daemon) addTask(task func(ctx context.Context) error) { d.tasks = append(d.tasks, task) }
@@ -207,6 +232,7 @@ func (d *daemon) createGateway() (err error) {
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
 		return err
 	}
+	d.adoptSessions(clock.Read())
 	if d.inherited.hasGuard && d.routeInstaller != nil {
 		d.routeInstaller.SetConfig(d.gateway.Config(), true) // The previous program has guarded that version.
 	} else {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
@@ -16,6 +18,9 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/transport"
 )
+
+// segmentDeviceTimeout bounds the time for which the first packets wait for the devices of the segments.
+const segmentDeviceTimeout = 20 * time.Millisecond
 
 // startForwarder creates the TUN device and connects the data plane to the loop, if the settings enable it.
 func (d *daemon) startForwarder(settingsPath string) error {
@@ -42,6 +47,9 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	}
 	connections.HasLostState = connections.HasLostState && !d.legacyFiles.HasAllConnections()
 	codec, adapter := datapath.NewCodec(d.site), legacy.NewPacketAdapter(clock.Read, d.loop.Wake)
+	// The packets that the kernel has queued during a restart wait there until the core has restored the sessions, groups and devices.
+	canRead := make(chan struct{})
+	startReading := sync.OnceFunc(func() { close(canRead) })
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
@@ -50,9 +58,15 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		OnStrayPacket: func(now mesh.Time, packet forwarder.StrayPacket) {
 			d.gateway.Speaker().HandleStrayPacket(now, packet.Sender, packet.Segment, packet.Destination)
 		},
-		OnDevicesOpened: d.routeInstaller.RequestPass,
+		OnDevicesOpened: func() {
+			startReading()
+			d.routeInstaller.RequestPass()
+		},
+		StartReading: canRead,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
+	d.addCleanup(startReading)
+	d.dataPlane, d.codec = dataPlane, codec
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
 	d.portOptions.SetDataSockets, d.portOptions.DataShardCount = dataPlane.SetUplinkSockets, len(device.Queues())
 	d.portOptions.SelectTrafficClass, d.portOptions.DeferTransfer = dataPlane.SelectControlClass, dataPlane.DeferTransfer
@@ -74,8 +88,16 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		g.SetDataPlane(dataPlane)
 		g.SetAcceptsCopies(true)
 	})
+	finishStart := sync.OnceFunc(func() {
+		if len(d.gateway.Config().ListSiteSegments(d.site)) > 1 {
+			time.AfterFunc(segmentDeviceTimeout, startReading)
+		} else {
+			startReading()
+		}
+	})
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
 		dataPlane.Advance(now, g.RouteTable(), isCatchingUp(g))
+		finishStart()
 		for _, site := range codec.TakeRekeyRequests() {
 			g.Transport().RequestRekey(now, site)
 		}

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,96 +11,108 @@ import (
 	"os/signal"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/daemon/settings"
-	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
+	"pathmesh.example/pathmesh/internal/sys/systemd"
 )
 
-// A restart in place replaces the program of the running process. Its TUN devices stay open, so the kernel keeps them and their
-// routes, and neither VRRP nor a routing daemon notices. Sessions are not handed over: the new program makes new keys, as after a crash.
+// The handover (handover.go) takes one of two ways. A restart in place replaces the program of the running process.
+// A gateway that systemd stops leaves its descriptors in that program's store, which keeps them only for a restart.
+// A crash hands over nothing, so the kernel deletes the devices, and VRRP and routing daemons notice.
 
 const (
-	// descriptorsVariable lists the descriptors that the previous program has left open. Later releases read it too.
-	descriptorsVariable = "PATHMESH_INHERITED_DESCRIPTORS"
 	programCheckTimeout = 30 * time.Second
 	// adoptionTimeout covers the first wake-up of the core, which opens the devices of the segments.
 	adoptionTimeout = 2 * time.Second
 )
 
-// Restart lets a gateway restart in place. Its zero value does not.
+// errStopRequested ends the tasks for a stop or a restart.
+var errStopRequested = errors.New("stop requested")
+
+// Restart lets a gateway hand over to another program. Its zero value does not.
 type Restart struct {
-	Signals <-chan os.Signal
-	Program string // the path of the executable, which may have been replaced since the start
+	Signals     <-chan os.Signal
+	Program     string // the path of the executable, which may have been replaced since the start
+	Inheritance *Inheritance
 }
 
-// RestartError is the result of Run after a signal of Options.Restart. The caller must call Execute.
-type RestartError struct {
-	program, settingsPath string
-	descriptors           []int
-}
-
-func (e *RestartError) Error() string { return "the gateway is restarting" }
-
-// Execute replaces the program of the process, and returns only if that fails.
-func (e *RestartError) Execute() error {
+// execute replaces the program of the process with the one at path, and returns only if that fails.
+func execute(path, settingsPath string, descriptors []int) error {
 	var numbers []string
-	for _, descriptor := range e.descriptors {
+	for _, descriptor := range descriptors {
 		if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFD, 0); err == nil {
 			numbers = append(numbers, strconv.Itoa(descriptor))
 		}
 	}
 	signal.Ignore(unix.SIGHUP, unix.SIGUSR2) // The next program inherits that, until it has its handlers.
 	environment := append(os.Environ(), descriptorsVariable+"="+strings.Join(numbers, " "))
-	return fmt.Errorf("execute %s: %w", e.program, unix.Exec(e.program, []string{e.program, "run", "--config", e.settingsPath}, environment))
+	return fmt.Errorf("execute %s: %w", path, unix.Exec(path, []string{os.Args[0], "run", "--config", settingsPath}, environment))
 }
 
-// inheritance is what the previous program has left. Without one, queues is empty.
-type inheritance struct {
-	queues *forwarder.InheritedQueues
-	// hasGuard means that the kernel still has the previous program's guard and routes, so forwarding need not wait for them.
-	hasGuard bool
-	// waitForFilter returns once the previous program's locked filter is gone. The kernel needs tens of milliseconds for that.
-	waitForFilter func()
-}
-
-// takeInheritance must precede the start of any other program.
-func takeInheritance() inheritance {
-	var descriptors []int
-	for text := range strings.FieldsSeq(os.Getenv(descriptorsVariable)) {
-		if descriptor, err := strconv.Atoi(text); err == nil && descriptor > unix.Stderr {
-			unix.CloseOnExec(descriptor)
-			descriptors = append(descriptors, descriptor)
-		}
+// RevertProgram executes the previous program if there is one and this one has failed to start. Otherwise it returns failure.
+// That program inherits nothing, so it does not revert in turn.
+func (i *Inheritance) RevertProgram(failure error, settingsPath string) error {
+	if failure == nil || i.previousProgram == nil {
+		return failure
 	}
-	_ = os.Unsetenv(descriptorsVariable) // fails only for an invalid name
-	queues, others := forwarder.NewInheritedQueues(descriptors)
-	var closing sync.WaitGroup
-	for _, descriptor := range others {
-		closing.Go(func() { _ = unix.Close(descriptor) })
-	}
-	return inheritance{queues: queues, hasGuard: len(others) < len(descriptors), waitForFilter: closing.Wait}
+	fmt.Fprintf(os.Stderr, "pathmesh: the previous program resumes, because this one failed to start: %v\n", failure)
+	return errors.Join(failure, execute(i.previousProgram.Name(), settingsPath, nil))
 }
 
-// awaitRestart returns a *RestartError at the first signal for which the program accepts the settings file, or nil once ctx is done.
-func (d *daemon) awaitRestart(ctx context.Context, options Options) error {
-	defer time.AfterFunc(adoptionTimeout, d.inherited.queues.Close).Stop()
+// confirmStart releases what no part of the gateway has adopted.
+func (i *Inheritance) confirmStart() {
+	if i.previousProgram != nil {
+		_ = i.previousProgram.Close()
+		i.previousProgram = nil
+	}
+	i.ports.Close()
+	time.AfterFunc(adoptionTimeout, i.queues.Close)
+}
+
+// awaitStop returns errStopRequested once ctx is done, or at the first signal for which the program accepts the settings file.
+// It sets d.handover if the next program is to get one. It returns nil if taskCtx ends first.
+func (d *daemon) awaitStop(ctx, taskCtx context.Context, options Options) error {
+	program := options.Restart.Program
 	for {
 		select {
-		case <-ctx.Done():
+		case <-taskCtx.Done():
 			return nil
+		case <-ctx.Done():
+			// A program that cannot take over would find its ports in use.
+			if program != "" && systemd.IsSupervising() && (isRunningProgram(program) || checkProgram(taskCtx, program, options.SettingsPath) == nil) {
+				d.handover = new(handover)
+			}
+			return errStopRequested
 		case <-options.Restart.Signals:
 		}
-		if err := cmp.Or(checkProgram(ctx, options.Restart.Program, options.SettingsPath), checkIdentity(options.SettingsPath)); err != nil {
+		if err := cmp.Or(checkProgram(ctx, program, options.SettingsPath), checkIdentity(options.SettingsPath)); err != nil {
 			d.live.logAlways(slog.LevelError, "gateway not restarted", "error", err)
 			continue
 		}
-		d.live.logAlways(slog.LevelInfo, "gateway restarts in place", "program", options.Restart.Program)
-		return &RestartError{program: options.Restart.Program, settingsPath: options.SettingsPath, descriptors: d.duplicateDescriptors()}
+		d.live.logAlways(slog.LevelInfo, "gateway restarts in place", "program", program)
+		d.handover = new(handover)
+		return errStopRequested
 	}
+}
+
+// handOver passes descriptors to systemd if a stop was requested, and otherwise executes the next program, or failing that this one again.
+func handOver(ctx context.Context, descriptors []int, options Options) error {
+	select {
+	case <-ctx.Done():
+		return systemd.StoreDescriptors(descriptors)
+	default:
+		fmt.Fprintln(options.LogOutput, "pathmesh:", execute(options.Restart.Program, options.SettingsPath, descriptors))
+		return execute("/proc/self/exe", options.SettingsPath, descriptors)
+	}
+}
+
+func isRunningProgram(path string) bool {
+	running, runningErr := os.Stat("/proc/self/exe")
+	installed, installedErr := os.Stat(path)
+	return runningErr == nil && installedErr == nil && os.SameFile(running, installed)
 }
 
 // checkProgram also reads the program from the disk while the present one still forwards. Release 0.3, which cannot take over, lacks the command.
@@ -120,18 +133,4 @@ func checkIdentity(settingsPath string) error {
 		return nil //nolint:nilerr // checkProgram judges the file, which may have fields of a later release.
 	}
 	return (&daemon{settings: next}).loadIdentity()
-}
-
-// duplicateDescriptors keeps the files whose closing would make the kernel delete a device or a table, and wait for that.
-func (d *daemon) duplicateDescriptors() (descriptors []int) {
-	duplicate := func(descriptor uintptr) { // The next program creates what it lacks.
-		if copied, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, unix.Stderr+1); err == nil {
-			descriptors = append(descriptors, copied)
-		}
-	}
-	if d.devices != nil {
-		d.devices.VisitDescriptors(duplicate)
-		d.routeInstaller.VisitLockDescriptor(duplicate)
-	}
-	return descriptors
 }

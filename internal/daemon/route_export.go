@@ -25,9 +25,35 @@ var noSiteReachable liveness.Snapshot
 
 func (d *daemon) exportRoutes() error {
 	exporters := &routeExporters{daemon: d}
-	d.followRouteSettings(exporters.writeTables)
+	removeInherited := sync.OnceFunc(func() {
+		for _, table := range d.inherited.state.ExportTables {
+			if table != 0 {
+				exporters.removeUnusedTable(table)
+			}
+		}
+	})
+	d.followRouteSettings(func(ctx context.Context, current *settings.Settings) {
+		removeInherited()
+		exporters.writeTables(ctx, current)
+	})
 	d.loop.SubscribeFlush(exporters.selectRoutes)
 	return nil
+}
+
+func (e *routeExporters) newExporter(table uint32, current *settings.Settings) *routeexport.Exporter {
+	return routeexport.New(routeexport.Options{
+		Site: e.daemon.site, Table: table, DefaultDeviceName: current.Forwarder.Device,
+		ReportError: func(err error) {
+			e.daemon.logger.Warn("the exported routes may be out of date", "export_table", table, "error", err)
+		},
+	})
+}
+
+// removeUnusedTable deletes the routes of table unless the settings name it.
+func (e *routeExporters) removeUnusedTable(table uint32) {
+	if current := e.daemon.live.get(); !slices.ContainsFunc(current.Routes, func(next settings.RouteTables) bool { return next.ExportTable == table }) {
+		e.newExporter(table, current).RemoveRoutes()
+	}
 }
 
 func (e *routeExporters) writeTables(ctx context.Context, current *settings.Settings) {
@@ -37,18 +63,11 @@ func (e *routeExporters) writeTables(ctx context.Context, current *settings.Sett
 		if tables.ExportTable == 0 {
 			continue
 		}
-		exporter := routeexport.New(routeexport.Options{
-			Site: e.daemon.site, Table: tables.ExportTable, DefaultDeviceName: current.Forwarder.Device,
-			ReportError: func(err error) {
-				e.daemon.logger.Warn("the exported routes may be out of date", "export_table", tables.ExportTable, "error", err)
-			},
-		})
+		exporter := e.newExporter(tables.ExportTable, current)
 		bySegment[tables.Segment] = exporter
 		writers.Go(func() {
 			exporter.Run(ctx)
-			if !slices.ContainsFunc(e.daemon.live.get().Routes, func(next settings.RouteTables) bool { return next.ExportTable == tables.ExportTable }) {
-				exporter.RemoveRoutes()
-			}
+			e.removeUnusedTable(tables.ExportTable)
 		})
 	}
 	e.bySegment.Store(&bySegment)

@@ -14,7 +14,7 @@ import (
 // createPorts also creates the loops of the shards, each of which reads sockets of its own.
 func (d *daemon) createPorts() (err error) {
 	options := d.portOptions
-	options.FirstShardedSite = mesh.FirstShardedSite
+	options.FirstShardedSite, options.Inherited = mesh.FirstShardedSite, d.inherited.ports
 	for range shard.SelectThreadCount(d.genesis, d.site, runtime.GOMAXPROCS(0)) {
 		shardLoop, err := loop.NewShardLoop()
 		if err != nil {
@@ -30,6 +30,7 @@ func (d *daemon) createPorts() (err error) {
 		return err
 	}
 	d.addCleanup(d.ports.Close)
+	d.addCleanup(d.stopReading)
 	return nil
 }
 

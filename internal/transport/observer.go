@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -38,10 +40,11 @@ func (t *Transport) publishPeer(p *peer) {
 		return
 	}
 	state := new(PeerState)
-	if p.current != nil {
-		state.Current = &p.current.keys
+	if sending := cmp.Or(p.current, p.inherited); sending != nil {
+		state.Current = &sending.keys
 	}
-	for _, s := range append([]*session{p.current}, p.replaced...) {
+	dataOnly := p.listDataOnlySessions()
+	for _, s := range slices.Concat([]*session{p.current}, p.replaced, dataOnly[:]) {
 		if s != nil {
 			state.Sessions = append(state.Sessions, &s.keys)
 		}

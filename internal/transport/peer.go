@@ -27,6 +27,7 @@ type peer struct {
 	tunnels [maxTunnelCount]tunnel // by getTunnelIndex; zero unless valid
 
 	site        *config.Site
+	inherited   *session              // carries only data, and sends it only while current is nil
 	replaced    []*session            // receive only; oldest first
 	unconfirmed []*unconfirmedSession // the latest answer last
 

@@ -41,17 +41,20 @@ type endpointReport struct {
 	time     mesh.Time
 }
 
-// predecessor is the session of a peer's previous process. Its packets are never delivered: they only show that it still runs.
+// predecessor is the session of a peer's previous process. Its control packets are never delivered: they only show that it still runs.
 type predecessor struct {
-	session    *session
-	reportTime mesh.Time // the earliest time of the next report
+	// receivesData ends with the first expiry pass after dataEndTime.
+	receivesData bool
+	dataEndTime  mesh.Time
+	session      *session
+	reportTime   mesh.Time // the earliest time of the next report
 }
 
 // supersedeProcess keeps the current session of p, whose key another process has just proven to hold.
 func (p *peer) supersedeProcess(now mesh.Time) {
 	if p.current != nil {
 		p.current.activityTime = now
-		p.predecessor = &predecessor{session: p.current, reportTime: now.Add(minOverlap)}
+		p.predecessor = &predecessor{session: p.current, reportTime: now.Add(minOverlap), receivesData: true, dataEndTime: now.Add(livenessWindow)}
 	}
 }
 

@@ -34,6 +34,7 @@ type SessionKeys struct {
 	WireVersion               uint8               // the highest that both ends speak
 	PeerFeatureLevel          config.FeatureLevel // the highest that the peer supports
 	PeerBootNonce             uint64              // identifies the peer's process
+	IsInherited               bool                // from the previous local process; see handover.go
 }
 
 // NewSessionKeys returns the ciphers, on AES-GCM, for the keys of the two directions.
@@ -52,6 +53,7 @@ type session struct {
 	otherStreams  []pathStream           // of relayed paths and signals
 	handshakeID   wire.HandshakeID
 	creationTime  mesh.Time
+	secret        *SessionSecret
 }
 
 // GetSessionCreationTime returns when the current session with site was created, or 0 if there is none.
@@ -65,17 +67,17 @@ func (t *Transport) GetSessionCreationTime(site mesh.SiteID) mesh.Time {
 func (t *Transport) newSession(
 	now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState,
 ) *session {
-	newAEAD := newChaChaPoly
-	if t.hasAESInstructions && remote.HasAESInstructions {
-		newAEAD = newAESGCM
+	secret := &SessionSecret{
+		SendKey: sendState.UnsafeKey(), ReceiveKey: receiveState.UnsafeKey(), UsesAES: t.hasAESInstructions && remote.HasAESInstructions,
 	}
 	keys := SessionKeys{
 		SendKeyID: remote.KeyID, ReceiveKeyID: keyID,
 		PeerBootNonce: remote.BootNonce, WireVersion: min(t.versions.Highest, remote.MaxVersion),
 		PeerFeatureLevel: config.FeatureLevel(remote.MaxFeatureLevel),
 	}
-	keys.SendCipher, keys.ReceiveCipher = newPacketCiphers(newAEAD, keys.WireVersion, sendState.UnsafeKey(), receiveState.UnsafeKey())
+	keys.SendCipher, keys.ReceiveCipher = secret.newCiphers(keys.WireVersion)
 	return &session{
+		secret:       secret,
 		keys:         keys,
 		handshakeID:  id,
 		creationTime: now,
@@ -185,7 +187,7 @@ func (p *peer) isRestartedIn(s *session) bool {
 // random, so that it rarely matches a session from before a restart.
 func (t *Transport) allocateKeyID(p *peer) uint8 {
 	keyID := uint8(t.random.Uint32())
-	for p.findSession(keyID) != nil || (p.getInitiation() != nil && p.getInitiation().keyID == keyID) {
+	for p.findSession(keyID) != nil || p.hasDataOnlySession(keyID) || (p.getInitiation() != nil && p.getInitiation().keyID == keyID) {
 		keyID++
 	}
 	return keyID
@@ -258,6 +260,12 @@ func (t *Transport) expireSessions(now mesh.Time, p *peer) {
 	p.unconfirmed = slices.DeleteFunc(p.unconfirmed, func(s *unconfirmedSession) bool { return isExpired(s.session, standbyTimeout) })
 	if p.predecessor != nil && isExpired(p.predecessor.session, standbyTimeout) {
 		p.predecessor = nil
+	}
+	if p.predecessor != nil && p.predecessor.receivesData && now >= p.predecessor.dataEndTime {
+		p.predecessor.receivesData, hasChanged = false, true
+	}
+	if isExpired(p.inherited, standbyTimeout) {
+		p.inherited = nil
 	}
 	p.replaced = slices.DeleteFunc(p.replaced, func(s *session) bool { return isExpired(s, standbyTimeout) })
 	if hasChanged {

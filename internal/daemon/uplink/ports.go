@@ -47,6 +47,8 @@ type Options struct {
 	SelectTrafficClass func(datagram mesh.Datagram) uint8
 	// DeferTransfer reports whether it will send a copy of a datagram with a TransferTunnel later. It may be nil. Every reader calls it.
 	DeferTransfer func(datagram mesh.Datagram) bool
+	// Inherited supplies the sockets of the ports that the previous program had bound too. It may be nil.
+	Inherited *InheritedPorts
 }
 
 // Counters are the totals of one uplink's control packets. Byte counts are of UDP payload.
@@ -115,7 +117,7 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 		return err
 	}
 	emptyTime := clock.Read()
-	sockets, err := p.openSockets(binding)
+	sockets, err := p.openSockets(binding, linkIndex)
 	if err != nil {
 		return err
 	}
@@ -136,7 +138,7 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 	return nil
 }
 
-func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
+func (p *Ports) openSockets(binding Binding, linkIndex int) ([]*udp.Socket, error) {
 	hasForwarder := p.options.SetDataSockets != nil
 	sharding := mesh.Sharding{Count: len(p.socketSets), FirstSite: p.options.FirstShardedSite}
 	queues := slices.Repeat([]udp.Queue{{Sharding: sharding, Priority: controlPriority, ReportsQueueDrops: hasForwarder}}, len(p.socketSets))
@@ -149,7 +151,7 @@ func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
 	}
 	options := udp.Options{Address: binding.Address, Interface: binding.Interface, BufferSize: socketBufferSize, Timestamps: true, StickySource: true}
 	options.Coalesce = hasForwarder
-	return udp.ListenGroup(options, queues, func(firstByte byte) int {
+	return p.options.Inherited.openGroup(options, linkIndex, queues, func(firstByte byte) int {
 		switch packet := []byte{firstByte}; {
 		case hasForwarder && wire.IsData(packet):
 			return p.countControlSockets() + int(wire.GetUrgency(packet))*p.options.DataShardCount

@@ -10,7 +10,7 @@ func (p *Ports) CanBind(uplink mesh.UplinkIndex, binding Binding, links []Link) 
 	if current := p.ports[uplink]; current != nil && current.binding == binding {
 		return true
 	}
-	sockets, err := p.openSockets(binding)
+	sockets, err := p.openSockets(binding, 0)
 	for _, socket := range sockets {
 		_ = socket.Close()
 	}

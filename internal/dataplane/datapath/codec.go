@@ -50,6 +50,8 @@ type Codec struct {
 	// lastProcesses holds that of the last session for sending to each site. The site may
 	// keep its counters when the local sessions expire, and would not count packets that are numbered from 0 again.
 	lastProcesses map[mesh.SiteID]*peerProcess
+	// inheritedCounters holds those of the previous process until their sessions are published.
+	inheritedCounters map[mesh.SiteID]*SessionCounters
 }
 
 type peer struct {
@@ -115,11 +117,14 @@ func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 		if s == nil || s.keys != keys {
 			s = &session{keys: keys, streams: make(map[streamKey]*stream)}
 			s.peerProcess = selectProcess(slices.Concat(p.sessions, sessions[:index]), c.lastProcesses[site], keys.PeerBootNonce)
+			if keys.IsInherited {
+				c.restoreCountersLocked(site, s)
+			}
 		}
 		sessions[index] = s
 	}
 	p.sessions = sessions
-	if state.Current != nil {
+	if state.Current != nil && !state.Current.IsInherited { // The peer counts from 0 for this process.
 		c.lastProcesses[site] = p.findSession(state.Current.ReceiveKeyID).peerProcess
 	}
 }

@@ -57,6 +57,8 @@ type stream struct {
 
 	replayMutex  sync.Mutex
 	replayFilter *replay.Filter // nil until a packet is received
+	nextReceived uint64         // one more than the highest counter that was received
+	minReceived  uint64         // the previous process may have accepted each counter below it
 }
 
 // splitCounter decodes the counter of a received header.
@@ -108,5 +110,6 @@ func (s *stream) acceptCounter(counter uint32) bool {
 	if s.replayFilter == nil {
 		s.replayFilter = new(replay.Filter)
 	}
-	return s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64)
+	s.nextReceived = max(s.nextReceived, uint64(counter)+1)
+	return uint64(counter) >= s.minReceived && s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64)
 }

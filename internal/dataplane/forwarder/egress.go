@@ -62,6 +62,9 @@ func (f *Forwarder) runEgress(input *lan, queue DeviceQueue) {
 		worker.forwardTurn()
 		yielder.countWork(clock.Read().Sub(startTime))
 	}
+	for !worker.critical.isEmpty() || !worker.other.isEmpty() {
+		worker.forwardTurn()
+	}
 }
 
 func (w *egress) forwardTurn() {

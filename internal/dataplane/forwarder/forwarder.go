@@ -62,6 +62,8 @@ type Options struct {
 	OnEvent func(flow.Event)
 	// OnStrayPacket receives the packets from peers for addresses that the local site lacks. Advance calls it, unless it is nil.
 	OnStrayPacket func(now mesh.Time, packet StrayPacket)
+	// StartReading, unless it is nil, delays the first read of each device and socket until it is closed, which must precede Close.
+	StartReading <-chan struct{}
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -97,6 +99,7 @@ type Forwarder struct {
 	discoverySignal chan struct{}
 	paddingPaths    chan mesh.Path
 	workers         sync.WaitGroup
+	readerCount     atomic.Int32 // of the workers that read a device or a socket
 	stopWorkers     context.CancelFunc
 }
 
@@ -130,7 +133,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	f.configureUplinks(options.Config)
 	f.SetMTU(options.MTU)
 	for _, queue := range options.Device.Queues() {
-		f.workers.Go(func() { f.runEgress(&f.defaultLAN, queue) })
+		f.startReader(func() { f.runEgress(&f.defaultLAN, queue) })
 	}
 	for _, run := range []func(context.Context){f.runRelease, f.runResends, f.runPadding, f.runDiscovery, f.runValidation, f.runSegments} {
 		f.workers.Go(func() { run(ctx) })
@@ -149,7 +152,7 @@ func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Soc
 		if err := socket.EnableTrafficClass(); err != nil {
 			f.options.Logger.Warn("the underlay's ECN marks are ignored", "uplink_index", uplink, "error", err)
 		}
-		f.workers.Go(func() { f.runIngress(uplink, socket) })
+		f.startReader(func() { f.runIngress(uplink, socket) })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -88,5 +89,48 @@ func (o *tunOutput) visitDescriptor(visit func(descriptor uintptr)) {
 		if rawConn, err := o.device.File().SyscallConn(); err == nil {
 			_ = rawConn.Control(visit)
 		}
+	}
+}
+
+// StopReading ends the readers of all devices. The kernel then queues their packets for the next program.
+func (s *DeviceSet) StopReading() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, device := range append(slices.Collect(maps.Values(s.segments)), s.defaultDevice) {
+		device.isReadingStopped.Store(true)
+		for _, queue := range device.current.Load().queues {
+			_ = queue.file.SetReadDeadline(time.Unix(1, 0)) // It fails only for a closed file.
+		}
+	}
+}
+
+// startReader runs read, which reads a device or a socket, in a worker.
+func (f *Forwarder) startReader(read func()) {
+	f.readerCount.Add(1)
+	f.workers.Go(func() {
+		defer f.readerCount.Add(-1)
+		if f.options.StartReading != nil {
+			<-f.options.StartReading
+		}
+		read()
+	})
+}
+
+// Drain waits, for at most timeout, until the readers have stopped and the packets that they have read are sent.
+func (f *Forwarder) Drain(timeout time.Duration) {
+	isBusy := func() bool {
+		for index := range f.uplinks {
+			uplink := &f.uplinks[index]
+			uplink.mutex.Lock()
+			_, hasPackets := uplink.scheduler.GetReadyTime()
+			uplink.mutex.Unlock()
+			if hasPackets {
+				return true
+			}
+		}
+		return f.readerCount.Load() > 0
+	}
+	for deadline := time.Now().Add(timeout); isBusy() && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Microsecond)
 	}
 }

@@ -114,7 +114,7 @@ func (f *Forwarder) openLAN(segment mesh.SegmentID) (isOpen bool) {
 	lans[segment] = opened
 	f.segments.lans.Store(&lans)
 	for _, queue := range device.Queues() {
-		f.workers.Go(func() { f.runEgress(opened, queue) })
+		f.startReader(func() { f.runEgress(opened, queue) })
 	}
 	return true
 }

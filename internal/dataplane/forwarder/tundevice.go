@@ -16,11 +16,12 @@ const recreateInterval = time.Second
 // TUNDevice is a Device that creates its network interface again if that is deleted.
 // The kernel removes the interface, with its routes, when the TUNDevice is closed or the process ends.
 type TUNDevice struct {
-	name    string
-	mtu     int
-	isLazy  bool // see createInterface
-	current atomic.Pointer[tunInterface]
-	closed  chan struct{}
+	name             string
+	mtu              int
+	isLazy           bool // see createInterface
+	current          atomic.Pointer[tunInterface]
+	closed           chan struct{}
+	isReadingStopped atomic.Bool // see DeviceSet.StopReading
 
 	mutex       sync.Mutex // serializes replacing and closing current
 	recreateErr error      // of the last attempt
@@ -55,12 +56,14 @@ func (d *TUNDevice) Queues() (queues []DeviceQueue) {
 	return queues
 }
 
-// ReadFrame implements DeviceQueue. It fails permanently only after the device's Close.
+// ReadFrame implements DeviceQueue. It fails permanently only after the device's Close, or DeviceSet.StopReading.
 func (q tunQueue) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 	for {
 		current := q.device.current.Load()
 		if size, err := current.queues[q.index].ReadFrame(buffer, mayBlock); err == nil {
 			return size, nil
+		} else if q.device.isReadingStopped.Load() {
+			return 0, err
 		}
 		for q.device.replaceInterface(current) != nil {
 			select {

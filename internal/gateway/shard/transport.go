@@ -149,3 +149,22 @@ func (t *Transport) FindEndpointMismatch(now mesh.Time, uplink mesh.UplinkIndex)
 	largest := slices.MaxFunc(t.shards, func(a, b *Shard) int { return cmp.Compare(a.transport.PeerCount(), b.transport.PeerCount()) })
 	return largest.transport.FindEndpointMismatch(now, uplink)
 }
+
+// ExportSessions returns the sessions of all shards, whose threads must have stopped.
+func (t *Transport) ExportSessions() (sessions []transport.ExportedSession) {
+	for shard := range t.getSet().lockEach {
+		sessions = append(sessions, shard.transport.ExportSessions()...)
+	}
+	return sessions
+}
+
+// AdoptSessions passes each of sessions to the shard of its site.
+func (t *Transport) AdoptSessions(now mesh.Time, sessions []transport.ExportedSession) {
+	for shard := range t.getSet().lockEach {
+		for index := range sessions {
+			if t.getSet().findShard(sessions[index].Site) == shard {
+				shard.transport.AdoptSession(now, &sessions[index])
+			}
+		}
+	}
+}

@@ -28,10 +28,7 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		return nil, unix.EINVAL
 	}
 	options.Address = netip.AddrPortFrom(options.Address.Addr().Unmap(), options.Address.Port())
-	var sources *sourceTable
-	if options.StickySource && options.Address.Addr().IsUnspecified() {
-		sources = newSourceTable()
-	}
+	sources := options.newSourceTable()
 	sharing := exclusivePort
 	if len(queues) > 1 {
 		sharing = createGroup

@@ -29,6 +29,16 @@ type Options struct {
 	// size must then be MaxCoalescedSize. It applies to a whole group, because the kernel consults
 	// a socket of its own choice, not the classifier's, when it decides whether to coalesce.
 	Coalesce bool
+
+	isBound bool // and so refuses IPV6_V6ONLY, and has its interface
+}
+
+// newSourceTable returns nil unless the source address is sticky.
+func (o *Options) newSourceTable() *sourceTable {
+	if o.StickySource && o.Address.Addr().Unmap().IsUnspecified() {
+		return newSourceTable()
+	}
+	return nil
 }
 
 // Queue configures one socket of a group.
@@ -51,13 +61,13 @@ type Queue struct {
 }
 
 func setSocketOptions(descriptor int, options Options, queue Queue) error {
-	address := options.Address.Addr()
+	address := options.Address.Addr().Unmap()
 	for _, option := range []struct {
 		isRequired           bool
 		name                 string
 		level, number, value int
 	}{
-		{address.Is6(), "IPV6_V6ONLY", unix.SOL_IPV6, unix.IPV6_V6ONLY, 0},
+		{address.Is6() && !options.isBound, "IPV6_V6ONLY", unix.SOL_IPV6, unix.IPV6_V6ONLY, 0},
 		{address == netip.IPv6Unspecified(), "IPV6_RECVPKTINFO", unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},
 		{address == netip.IPv4Unspecified(), "IP_PKTINFO", unix.SOL_IP, unix.IP_PKTINFO, 1},
 		{options.Timestamps, "SO_TIMESTAMPNS", unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
@@ -78,7 +88,7 @@ func setSocketOptions(descriptor int, options Options, queue Queue) error {
 			return fmt.Errorf("set %s: %w", option.name, err)
 		}
 	}
-	if options.Interface != "" {
+	if options.Interface != "" && !options.isBound {
 		if err := unix.BindToDevice(descriptor, options.Interface); err != nil {
 			return fmt.Errorf("bind to interface %q: %w", options.Interface, err)
 		}

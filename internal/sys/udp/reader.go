@@ -53,6 +53,9 @@ func (s *Socket) NewReader(batchSize, messageSize int) *Reader {
 
 // Read waits until a message is queued or redirected, then acts as ReadQueued. The socket's Queue must be Blocking.
 func (r *Reader) Read() ([]Message, error) {
+	if r.socket.isReadingStopped.Load() {
+		return nil, r.socket.wrapError("recvmmsg", os.ErrClosed)
+	}
 	err := r.socket.rawConn.Read(r.receiveOrWait)
 	if errors.Is(err, os.ErrDeadlineExceeded) { // see queueRedirected
 		_ = r.socket.file.SetReadDeadline(time.Time{}) // If this fails, so does the read.

@@ -21,14 +21,15 @@ import (
 // Socket is a bound, unconnected UDP socket. It is safe for concurrent use if
 // each goroutine has its own Reader or Writer.
 type Socket struct {
-	file       *os.File
-	rawConn    syscall.RawConn
-	queue      Queue
-	isClosed   atomic.Bool
-	localAddr  netip.AddrPort
-	sources    *sourceTable // nil unless the source address is sticky
-	group      *group       // nil unless the socket's datagrams can be coalesced with those of another class
-	redirected redirectQueue
+	file             *os.File
+	rawConn          syscall.RawConn
+	queue            Queue
+	isClosed         atomic.Bool
+	isReadingStopped atomic.Bool
+	localAddr        netip.AddrPort
+	sources          *sourceTable // nil unless the source address is sticky
+	group            *group       // nil unless the socket's datagrams can be coalesced with those of another class
+	redirected       redirectQueue
 }
 
 func openSocket(options Options, queue Queue) (*Socket, error) {
