@@ -19,6 +19,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/breakoutcontrol"
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
@@ -92,6 +93,8 @@ type daemon struct {
 	codec          *datapath.Codec        // likewise
 	inherited      *Inheritance
 	handover       *handover // nil unless the gateway stops for a restart
+
+	breakout *breakoutcontrol.Controller // nil without a forwarder
 
 	hugePages hugepage.HeapRange // empty unless Options.OwnsProcess is set
 }

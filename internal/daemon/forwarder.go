@@ -70,6 +70,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
 	d.portOptions.SetDataSockets, d.portOptions.DataShardCount = dataPlane.SetUplinkSockets, len(device.Queues())
 	d.portOptions.SelectTrafficClass, d.portOptions.DeferTransfer = dataPlane.SelectControlClass, dataPlane.DeferTransfer
+	d.startBreakout(dataPlane)
 	d.followForwarderSettings(dataPlane, devices)
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 

@@ -17,7 +17,7 @@ import (
 // It returns an observer that must receive the state of every peer.
 func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerObserver, error) {
 	installer, err := kernelroute.NewInstaller(d.getRouteOptions(), kernelroute.Handlers{
-		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store, SetBreakout: d.startBreakout().SetBreakout,
+		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store, SetBreakout: d.createBreakout().SetBreakout,
 	}, d.genesis)
 	if err != nil {
 		return nil, err

@@ -67,19 +67,7 @@ func ListBreakoutTargets(policies []*Policy) (targets []netip.Addr) {
 // HasBreakout reports whether any policy of s breaks out. It takes time in proportion to their number.
 func (s *Set) HasBreakout() bool { return slices.ContainsFunc(s.policies, (*Policy).BreaksOut) }
 
-// ListBreakoutRules returns, in match order, the policies that decide whether a flow that origin opens breaks out: those
-// that match by a rule, up to the last that breaks out or denies. It returns nil if none breaks out there.
-func (s *Set) ListBreakoutRules(origin Origin) (rules []*Policy) {
-	count := 0
-	for _, entry := range s.policies {
-		if (entry.spec.Match != nil || entry.ID == DefaultID) && entry.AppliesAt(origin) {
-			if rules = append(rules, entry); entry.BreaksOut() || entry.Denies {
-				count = len(rules)
-			}
-		}
-	}
-	if !slices.ContainsFunc(rules, (*Policy).BreaksOut) {
-		return nil
-	}
-	return rules[:count]
+// ListBreakoutPolicies returns, in match order, the policies that break out the flows that origin opens.
+func (s *Set) ListBreakoutPolicies(origin Origin) []*Policy {
+	return slices.DeleteFunc(slices.Clone(s.policies), func(entry *Policy) bool { return !entry.BreaksOut() || !entry.AppliesAt(origin) })
 }

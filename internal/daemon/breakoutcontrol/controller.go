@@ -1,4 +1,5 @@
-// Package breakoutcontrol connects package breakout to the host: it sends the probes, and installs each selection in the kernel.
+// Package breakoutcontrol connects package breakout to the host: it sends the probes, gives each new connection its uplink
+// (candidate.go), and schedules the packets of those that break out (uplink.go). The kernel forwards them, and keeps their uplinks.
 package breakoutcontrol
 
 import (
@@ -6,8 +7,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,13 +18,17 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/breakout"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/nfqueue"
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
 	// maxQueuedAnswerCount holds several rounds of all targets on all links.
 	maxQueuedAnswerCount = 1024
+	// maxQueuedEventCount bounds the events of one tick.
+	maxQueuedEventCount = 1024
 	// retryInterval follows a failure to open a socket or to install the table.
 	retryInterval = time.Second
 )
@@ -34,27 +39,40 @@ type Options struct {
 	Logger *slog.Logger
 	// SetProblem receives why breakout cannot work, or nil.
 	SetProblem func(err error)
+	// PublishEvents receives the decisions, refusals and moves of the connections, and may retain them.
+	PublishEvents func(events []flow.Event)
 }
 
 // Status is what a Controller has installed. It is immutable.
 type Status struct {
 	kernelroute.Breakout
 	Selection breakout.Selection
+	time      mesh.Time // of Selection
 }
 
 // Controller runs the breakout of one gateway. It is idle while there is none. Its methods are safe for concurrent use.
 type Controller struct {
 	options                     Options
+	forwarder                   Forwarder
 	input                       atomic.Pointer[kernelroute.Breakout]
+	appliedVersion              atomic.Uint64
+	isProvisional               atomic.Bool
 	status                      atomic.Pointer[Status]
 	filter                      atomic.Pointer[connectionFilter]
 	inputChanges, filterChanges chan struct{}
 	answers                     chan answer
+	events                      chan flow.Event
+	uplinks                     [mesh.MaxUplinks]uplinkWorker
+	workers                     sync.WaitGroup
 
-	// These belong to Run.
+	connectionMutex sync.Mutex // is taken after mutex
+	connections     breakout.Connections
+
+	mutex     sync.Mutex
 	active    *kernelroute.Breakout
 	selector  breakout.Selector
 	table     kernelfilter.BreakoutTable
+	queues    []*nfqueue.Queue // are open from the first breakout until Run returns
 	sockets   map[breakout.Link]*probeSocket
 	probeID   uint16
 	retryTime mesh.Time // 0 unless the last update failed
@@ -64,18 +82,30 @@ type Controller struct {
 func New(options Options) *Controller {
 	c := &Controller{
 		options: options, inputChanges: make(chan struct{}, 1), filterChanges: make(chan struct{}, 1), answers: make(chan answer, maxQueuedAnswerCount),
+		events: make(chan flow.Event, maxQueuedEventCount),
 		active: new(kernelroute.Breakout), sockets: make(map[breakout.Link]*probeSocket), probeID: uint16(rand.Uint32()),
+	}
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		c.uplinks[index].Controller, c.uplinks[index].index = c, index
 	}
 	c.input.Store(c.active)
 	c.status.Store(new(Status))
 	return c
 }
 
-// SetBreakout selects what to measure and decide. It does not block.
+// SetBreakout selects what to measure and decide, from the time that the gateway has applied its version. It does not block.
 func (c *Controller) SetBreakout(next kernelroute.Breakout) {
 	current := c.input.Load()
-	if next.Config != current.Config || next.Plan.Uplinks != current.Plan.Uplinks || !reflect.DeepEqual(next.SegmentNames, current.SegmentNames) {
+	if next.Config != current.Config || next.Plan.Uplinks != current.Plan.Uplinks || !maps.Equal(next.SegmentByLink, current.SegmentByLink) ||
+		!slices.Equal(next.Excluded, current.Excluded) {
 		c.input.Store(&next)
+		wakeup.Send(c.inputChanges)
+	}
+}
+
+// SetAppliedVersion reports the version of the routing core, which is on disk. It does not block.
+func (c *Controller) SetAppliedVersion(version uint64, isProvisional bool) {
+	if c.isProvisional.Store(isProvisional); c.appliedVersion.Swap(version) != version {
 		wakeup.Send(c.inputChanges)
 	}
 }
@@ -84,43 +114,121 @@ func (c *Controller) SetBreakout(next kernelroute.Breakout) {
 func (c *Controller) GetStatus() *Status { return c.status.Load() }
 
 // Run returns when ctx is done. New connections then no longer break out.
-func (c *Controller) Run(ctx context.Context) {
-	var cleaner sync.WaitGroup
-	cleaner.Go(func() { c.runCleaner(ctx) })
-	defer cleaner.Wait()
-	defer c.applyInput(new(kernelroute.Breakout))
+func (c *Controller) Run(ctx context.Context, forwarder Forwarder) {
+	c.forwarder = forwarder
+	c.workers.Go(func() { c.runCleaner(ctx) })
+	defer c.workers.Wait()
+	defer c.stop()
 	ticker := time.NewTicker(breakout.TickInterval)
 	defer ticker.Stop()
 	for {
-		if c.active.Config == nil {
+		if c.GetStatus().Config == nil {
 			ticker.Stop()
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.inputChanges:
-			c.applyInput(c.input.Load())
 			ticker.Reset(breakout.TickInterval)
 		case <-ticker.C:
 		}
-		if c.active.Config != nil {
-			c.advance()
-		}
+		c.mutex.Lock()
+		c.advanceLocked()
+		c.mutex.Unlock()
+		c.publishEvents()
+		c.connectionMutex.Lock()
+		c.connections.Sweep(clock.Read())
+		c.connectionMutex.Unlock()
 	}
 }
 
-func (c *Controller) applyInput(next *kernelroute.Breakout) {
+func (c *Controller) stop() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.input.Store(new(kernelroute.Breakout))
+	c.advanceLocked()
+	c.closeQueuesLocked()
+}
+
+func (c *Controller) publishEvents() {
+	if events := make([]flow.Event, len(c.events)); len(events) > 0 {
+		for index := range events {
+			events[index] = <-c.events
+		}
+		c.options.PublishEvents(events)
+	}
+}
+
+// refreshStatus returns a status that may decide now: it is of the applied version (P2), and no pause has aged its evidence (P3, P4).
+func (c *Controller) refreshStatus() *Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.findNextInputLocked() != nil || clock.Read().Sub(c.GetStatus().time) > breakout.MaxSelectionAge {
+		c.advanceLocked()
+	}
+	return c.GetStatus()
+}
+
+// findNextInputLocked returns nil unless the input has changed and may be used.
+func (c *Controller) findNextInputLocked() *kernelroute.Breakout {
+	if next := c.input.Load(); next != c.active && (next.Config == nil || next.Config.Version <= c.appliedVersion.Load()) {
+		return next
+	}
+	return nil
+}
+
+func (c *Controller) applyInputLocked(next *kernelroute.Breakout) {
 	for link := range c.sockets {
 		if next.Plan.Uplinks[link.Uplink] != c.active.Plan.Uplinks[link.Uplink] {
 			c.closeSocket(link)
 		}
 	}
 	c.active = next
-	if c.selector.SetPlan(next.Plan); next.Config == nil {
-		c.table.Remove()
-		c.status.Store(new(Status))
-		c.options.SetProblem(nil)
+	if c.selector.SetPlan(next.Plan); next.Config != nil {
+		for index := range next.Config.Site(c.options.Site).Uplinks {
+			c.uplinks[index].setCapacity(&next.Config.Site(c.options.Site).Uplinks[index])
+		}
+		return
 	}
+	c.table.Remove()
+	c.status.Store(new(Status))
+	c.options.SetProblem(nil)
+	c.connectionMutex.Lock()
+	defer c.connectionMutex.Unlock()
+	c.connections = breakout.Connections{}
+}
+
+// openQueuesLocked starts the goroutines that read the queues, unless they run.
+func (c *Controller) openQueuesLocked() error {
+	if c.queues != nil {
+		return nil
+	}
+	options := []nfqueue.Options{{Number: kernelfilter.CandidateQueue, KeepsOffloads: true}}
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		options = append(options, nfqueue.Options{Number: kernelfilter.GetBreakoutQueue(index)})
+	}
+	for _, entry := range options {
+		queue, err := nfqueue.Open(entry)
+		if err != nil {
+			c.closeQueuesLocked()
+			return err
+		}
+		c.queues = append(c.queues, queue)
+	}
+	candidates := c.queues[0]
+	c.workers.Go(func() { c.runDecisions(candidates) })
+	for index, queue := range c.queues[1:] {
+		c.forwarder.SetBreakoutQueue(mesh.UplinkIndex(index), queue)
+		c.workers.Go(func() { c.uplinks[index].run(queue) })
+	}
+	return nil
+}
+
+func (c *Controller) closeQueuesLocked() {
+	for _, queue := range c.queues {
+		c.workers.Go(queue.Close) // Closing waits for the reader, which may be waiting for c.mutex.
+	}
+	c.queues = nil
 }
 
 func (c *Controller) closeSocket(link breakout.Link) {
@@ -128,36 +236,48 @@ func (c *Controller) closeSocket(link breakout.Link) {
 	delete(c.sockets, link)
 }
 
-func (c *Controller) advance() {
+func (c *Controller) advanceLocked() {
+	if next := c.findNextInputLocked(); next != nil {
+		c.applyInputLocked(next)
+	}
+	if c.active.Config == nil {
+		return
+	}
 	for len(c.answers) > 0 {
 		received := <-c.answers
-		c.selector.HandleAnswer(received.time, received.Probe)
+		if sendTime, delay := c.selector.HandleAnswer(received.time, received.Probe); sendTime != 0 {
+			c.uplinks[received.Uplink].handleDelay(received.time, sendTime, delay)
+		}
 	}
 	now := clock.Read()
 	selection, probes := c.selector.Advance(now)
-	var socketErr error
+	var err error
 	for _, probe := range probes {
-		socketErr = cmp.Or(socketErr, c.sendProbe(probe))
+		err = cmp.Or(err, c.sendProbe(probe))
 	}
-	previous := c.status.Load()
-	isSame := previous.Config == c.active.Config && previous.Plan.Uplinks == c.active.Plan.Uplinks &&
-		len(previous.SegmentNames) == len(c.active.SegmentNames) && previous.Selection.Equal(selection)
-	if isSame && socketErr == nil && (c.retryTime == 0 || now < c.retryTime) {
+	previous := c.status.Swap(&Status{*c.active, selection, now})
+	isSame := previous.Config == c.active.Config && previous.Plan.Uplinks == c.active.Plan.Uplinks && previous.Selection.States == selection.States
+	if isSame && (c.retryTime == 0 && err == nil || now < c.retryTime) {
 		return
 	}
-	err := c.table.Install(kernelfilter.BreakoutRules{
-		SegmentNames: c.active.SegmentNames, Policies: c.active.Rules, Selection: selection, ProbeID: c.probeID,
-	})
-	if c.retryTime, err = 0, cmp.Or(err, socketErr); err != nil {
+	if err = cmp.Or(c.installLocked(selection), err); err != nil {
 		c.retryTime = now.Add(retryInterval)
+	} else {
+		c.retryTime = 0
 	}
 	c.options.SetProblem(cmp.Or(err, c.checkUplinks()))
-	c.status.Store(&Status{*c.active, selection})
 	if previous.Config != c.active.Config && c.active.Config.HasDenials() || previous.Selection.States != selection.States {
-		c.filter.Store(&connectionFilter{config: c.active.Config, site: c.options.Site, selection: selection})
+		c.filter.Store(&connectionFilter{c, c.GetStatus()})
 		wakeup.Send(c.filterChanges)
 	}
 	c.logChanges(previous.Selection, selection)
+}
+
+func (c *Controller) installLocked(selection breakout.Selection) error {
+	if err := c.openQueuesLocked(); err != nil {
+		return err
+	}
+	return c.table.Install(selection)
 }
 
 // sendProbe returns an error only if it cannot open the socket. It opens another after the interface has been replaced.

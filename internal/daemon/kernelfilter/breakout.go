@@ -16,7 +16,7 @@ import (
 
 // A connection that breaks out has its segment and its uplink in its conntrack mark, so it keeps both while no gateway runs.
 // This file marks the first packet of a connection to the Internet as a candidate, and routes, checks and masquerades those that
-// have an uplink. The table of breakout_table.go gives a candidate its uplink. Any other candidate is forwarded as usual.
+// have an uplink. The process gives a candidate its uplink (breakout_table.go). Any other candidate is forwarded as usual.
 
 // BreakoutSpec describes Internet breakout. The zero value has none.
 type BreakoutSpec struct {

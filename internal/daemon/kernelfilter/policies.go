@@ -1,7 +1,6 @@
 package kernelfilter
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -21,17 +20,16 @@ func matchConnection(key expr.CtKey, set *nftables.Set) clause {
 	return clause{loadConnection(key), &expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID}}
 }
 
-// compiledRule matches the connections of one family, protocol and DSCP that a policy matches.
+// compiledRule matches the connections of one family and protocol that a policy matches.
 type compiledRule struct {
-	policy  *policy.Policy
-	match   clause
-	hasDSCP bool
+	policy *policy.Policy
+	match  clause
 }
 
-// compilePolicies returns the rules of policies in their order. One without a match rule matches every connection.
+// compilePolicies returns the rules of policies in their order. None of them may match by DSCP.
 func (b *rulesetBuilder) compilePolicies(policies []*policy.Policy) (rules []compiledRule) {
 	for _, entry := range policies {
-		match, name := cmp.Or(entry.Spec().Match, new(policy.MatchSpec)), fmt.Sprint("policy_", entry.ID)
+		match, name := entry.Spec().Match, fmt.Sprint("policy_", entry.ID)
 		ports := slices.Concat(
 			b.addPortMatch(name+"_src_ports", expr.CtKeyPROTOSRC, match.SourcePorts),
 			b.addPortMatch(name+"_dst_ports", expr.CtKeyPROTODST, match.DestinationPorts))
@@ -42,29 +40,11 @@ func (b *rulesetBuilder) compilePolicies(policies []*policy.Policy) (rules []com
 				continue
 			}
 			for _, protocol := range listProtocolMatches(match) {
-				for _, dscp := range f.listDSCPMatches(match.DSCP) {
-					rules = append(rules, compiledRule{entry, slices.Concat(f.matchVersion(), protocol, dscp, sources, destinations, ports), len(dscp) > 0})
-				}
+				rules = append(rules, compiledRule{entry, slices.Concat(f.matchVersion(), protocol, sources, destinations, ports)})
 			}
 		}
 	}
 	return rules
-}
-
-// listDSCPMatches returns one empty match for nil values.
-func (f *family) listDSCPMatches(values []policy.DSCP) (matches []clause) {
-	if values == nil {
-		return []clause{{}}
-	}
-	encode := func(value policy.DSCP) []byte { return binary.BigEndian.AppendUint16(nil, uint16(value)<<f.dscpShift) }
-	for _, value := range values {
-		matches = append(matches, clause{
-			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Len: 2},
-			&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 2, Mask: encode(policy.MaxDSCP), Xor: encode(0)},
-			&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: encode(value)},
-		})
-	}
-	return matches
 }
 
 // listProtocolMatches returns one empty match if match accepts every protocol.

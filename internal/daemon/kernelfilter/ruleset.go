@@ -24,7 +24,6 @@ type family struct {
 	neighborDiscoveryTypes                       []byte
 	connectionSource, connectionDestination      expr.CtKey
 	echoRequestType                              byte
-	dscpShift                                    int // within the first two bytes
 }
 
 const icmpHeaderSize = 8
@@ -32,11 +31,11 @@ const icmpHeaderSize = 8
 var families = [...]family{
 	{
 		"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}, nil,
-		expr.CtKeySRCIP, expr.CtKeyDSTIP, 8, 2,
+		expr.CtKeySRCIP, expr.CtKeyDSTIP, 8,
 	},
 	{
 		"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}, []byte{135, 136},
-		expr.CtKeySRCIP6, expr.CtKeyDSTIP6, 128, 6,
+		expr.CtKeySRCIP6, expr.CtKeyDSTIP6, 128,
 	},
 }
 

@@ -18,27 +18,33 @@ const priorityBreakout = prioritySegmentTunnelPort - 1
 
 // Breakout describes the Internet breakout for which the kernel is prepared. It is immutable, and the zero value has none.
 type Breakout struct {
-	Config       *config.Config
-	Rules        []*policy.Policy // see policy.Set.ListBreakoutRules
-	SegmentNames map[mesh.SegmentID]string
-	Plan         breakout.Plan
+	Config *config.Config
+	kernelfilter.BreakoutSpec
+	// SegmentByLink holds the LANs of those segments by the indexes of their interfaces.
+	SegmentByLink map[int]mesh.SegmentID
+	Plan          breakout.Plan
 }
 
 // selectBreakoutSegments finds the segments with a LAN in which a policy breaks out.
 func (p *segmentPlanner) selectBreakoutSegments() {
 	site := p.config.Site(p.site)
-	rules := p.config.Policies.ListBreakoutRules(site.Origin())
-	selected := Breakout{Config: p.config, Rules: rules, SegmentNames: make(map[mesh.SegmentID]string)}
+	rules := p.config.Policies.ListBreakoutPolicies(site.Origin())
+	selected := Breakout{Config: p.config, SegmentByLink: make(map[int]mesh.SegmentID)}
 	for _, id := range p.config.ListSiteSegments(p.site) {
 		lanNames, name := p.host.lanNames, p.config.SegmentName(id)
 		if segment := p.findSegment(id); segment != nil {
 			lanNames = segment.LANs
 		}
-		breaksOut := func(entry *policy.Policy) bool { return entry.BreaksOut() && entry.AppliesInSegment(name) }
+		breaksOut := func(entry *policy.Policy) bool { return entry.AppliesInSegment(name) }
 		if len(lanNames) == 0 || !site.ListsSegment(id) || !slices.ContainsFunc(rules, breaksOut) {
 			continue
 		}
-		selected.SegmentNames[id], p.filter.Breakout.Segments = name, append(p.filter.Breakout.Segments, id)
+		p.filter.Breakout.Segments = append(p.filter.Breakout.Segments, id)
+		for _, lanName := range lanNames {
+			if link, exists := p.host.wholeHost.findLink(lanName); exists {
+				selected.SegmentByLink[link.Index] = id
+			}
+		}
 		for _, entry := range rules {
 			if breaksOut(entry) && !slices.Contains(selected.Plan.Policies, entry) {
 				selected.Plan.Policies = append(selected.Plan.Policies, entry)
@@ -74,6 +80,7 @@ func (p *segmentPlanner) addBreakout(guard *Guard) {
 			p.rules = append(p.rules, selectFamilyRules([]rtnl.Rule{rule}, family)...)
 		}
 	}
+	p.breakout.BreakoutSpec = p.filter.Breakout
 	for _, target := range policy.ListBreakoutTargets(p.breakout.Plan.Policies) {
 		for _, id := range p.filter.Breakout.Segments {
 			destination, _ := p.config.SegmentRoutes(id).Lookup(target)

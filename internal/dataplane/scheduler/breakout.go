@@ -1,17 +1,15 @@
 package scheduler
 
 import (
-	"math"
-
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // BreakoutPath is the path of the packets that cross the uplink unencrypted. The kernel holds those, so they have a Label.KernelID
 // instead of a payload. No probe can be sent on it: the answers to the echo requests of Internet breakout take their place.
-var BreakoutPath = mesh.Path{Site: math.MaxUint32}
+var BreakoutPath = mesh.NewBreakoutPath(0)
 
 // IsBreakout reports whether the kernel holds the packet.
-func (l *Label) IsBreakout() bool { return l.Route.Path.Site == BreakoutPath.Site }
+func (l *Label) IsBreakout() bool { return l.Route.Path.Site == mesh.InternetSite }
 
 // TakeDroppedKernelIDs appends the Label.KernelID of each packet on BreakoutPath that was dropped since the last call.
 func (s *Scheduler) TakeDroppedKernelIDs(ids []uint32) []uint32 {

@@ -5,7 +5,6 @@ package breakout
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -17,6 +16,9 @@ import (
 
 // TickInterval is how often Selector.Advance must be called.
 const TickInterval = 25 * time.Millisecond
+
+// MaxSelectionAge is how long after Selector.Advance its selection may place a connection.
+const MaxSelectionAge = 2 * TickInterval
 
 // hysteresisRatio is the share of its cost by which another uplink must be better than the selected one.
 const hysteresisRatio = 0.1
@@ -89,14 +91,22 @@ const (
 
 // Selection is the result of a Selector. The zero value selects nothing.
 type Selection struct {
-	// Uplinks lacks a Choice that has no uplink.
-	Uplinks map[Choice]mesh.UplinkIndex
-	States  [mesh.MaxUplinks][FamilyCount]LinkState
+	// Decisions lacks a Choice that has no uplink.
+	Decisions map[Choice]mesh.Decision
+	States    [mesh.MaxUplinks][FamilyCount]LinkState
 }
 
-// Equal reports whether s and other have the same content.
-func (s Selection) Equal(other Selection) bool {
-	return s.States == other.States && maps.Equal(s.Uplinks, other.Uplinks)
+// Decide returns the decision for a new connection of entry. It has ReasonPending if the connection must follow the ordinary routes.
+func (s *Selection) Decide(entry *policy.Policy, family Family) mesh.Decision {
+	switch decision, isSelected := s.Decisions[Choice{entry.ID, family}]; {
+	case entry.Denies:
+		return mesh.Decision{Reason: mesh.ReasonDenied}
+	case isSelected:
+		return decision
+	case entry.BreaksOut() && !entry.AllowRelay:
+		return mesh.Decision{Reason: mesh.ReasonUnreachable}
+	}
+	return mesh.Decision{}
 }
 
 // Selector decides from probes. The zero value has an empty Plan.
@@ -137,9 +147,10 @@ func (s *Selector) SetPlan(plan Plan) {
 	s.plan = plan
 }
 
-// HandleAnswer takes an echo reply that arrived at now.
-func (s *Selector) HandleAnswer(now mesh.Time, answer Probe) {
-	s.getLink(answer.Link).recordAnswer(now, answer.Target, answer.Sequence)
+// HandleAnswer takes an echo reply that arrived at now. It returns when the request was sent, or 0 if
+// the reply is unexpected, and by how much its round trip exceeded the shortest to the same target.
+func (s *Selector) HandleAnswer(now mesh.Time, answer Probe) (sendTime mesh.Time, delay time.Duration) {
+	return s.getLink(answer.Link).recordAnswer(now, answer.Target, answer.Sequence)
 }
 
 // Advance returns the current selection, which the caller must not modify, and the probes to send now.
@@ -147,13 +158,13 @@ func (s *Selector) Advance(now mesh.Time) (_ Selection, probes []Probe) {
 	for key := range IterateLinks {
 		s.getLink(key).reviewProbes(now)
 	}
-	next := Selection{Uplinks: make(map[Choice]mesh.UplinkIndex)}
+	next := Selection{Decisions: make(map[Choice]mesh.Decision)}
 	var isInDoubt [FamilyCount]bool // a policy may need another uplink soon
 	for _, entry := range s.plan.Policies {
 		for family := range FamilyCount {
-			index, isSelected := s.selectUplink(now, entry, family)
-			if selected := s.getLink(Link{index, family}); isSelected {
-				next.Uplinks[Choice{entry.ID, family}], selected.selectedTime = index, now
+			decision, isSelected := s.selectUplink(now, entry, family)
+			if selected := s.getLink(Link{decision.Path.Local, family}); isSelected {
+				next.Decisions[Choice{entry.ID, family}], selected.selectedTime = decision, now
 				isInDoubt[family] = isInDoubt[family] || selected.lossCount >= suspectLossCount-1
 			} else {
 				isInDoubt[family] = isInDoubt[family] || slices.ContainsFunc(entry.Spec().BreakoutTargets, family.hasAddress)
@@ -206,6 +217,7 @@ func (s *Selector) appendProbes(probes []Probe, now mesh.Time, key Link, isInDou
 type rank struct {
 	breachCount, preference int
 	cost                    float64
+	measurement             Measurement
 }
 
 func (r rank) compare(other rank) int {
@@ -219,14 +231,15 @@ func (s *Selector) rankLink(now mesh.Time, entry *policy.Policy, key Link) (best
 		return rank{}, false
 	}
 	for _, target := range entry.Spec().BreakoutTargets {
-		metrics, isFresh := measured.measureTarget(now, target)
+		measurement, isFresh := measured.measureTarget(now, target)
+		metrics := measurement.Metrics
 		if !isFresh {
 			continue
 		}
 		if uplink.Metered {
 			metrics.MeteredCount = 1
 		}
-		candidate := rank{breachCount: 1, cost: entry.Cost(&metrics)}
+		candidate := rank{breachCount: 1, cost: entry.Cost(&metrics), measurement: measurement}
 		if entry.SLA.IsMetBy(&metrics) {
 			candidate.breachCount, candidate.preference = 0, entry.GetPreference(policy.NewTransportSet(uplink.Transport), int(metrics.MeteredCount), false)
 		}
@@ -237,22 +250,26 @@ func (s *Selector) rankLink(now mesh.Time, entry *policy.Policy, key Link) (best
 	return best, isUsable
 }
 
-func (s *Selector) selectUplink(now mesh.Time, entry *policy.Policy, family Family) (selected mesh.UplinkIndex, isSelected bool) {
-	current, hasCurrent := s.selection.Uplinks[Choice{entry.ID, family}]
+func (s *Selector) selectUplink(now mesh.Time, entry *policy.Policy, family Family) (selected mesh.Decision, isSelected bool) {
+	current, hasCurrent := s.selection.Decisions[Choice{entry.ID, family}]
 	var best rank
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		candidate, isUsable := s.rankLink(now, entry, Link{index, family})
-		if hasCurrent && index == current {
+		if hasCurrent && index == current.Path.Local {
 			candidate.cost -= hysteresisRatio * math.Abs(candidate.cost)
 		}
 		if isUsable && (!isSelected || candidate.compare(best) < 0) {
-			selected, best, isSelected = index, candidate, true
+			selected.Path, best, isSelected = mesh.NewBreakoutPath(index), candidate, true
 		}
+	}
+	if selected.Reason, selected.MeasurementAge = mesh.ReasonWithinSLA, best.measurement.Age; best.breachCount > 0 {
+		selected.Reason = mesh.ReasonBestEffort
 	}
 	if isSelected || s.plan.HasHub && entry.AllowRelay {
 		return selected, isSelected
 	}
-	return s.selectDefaultUplink(now, entry, family)
+	index, isSelected := s.selectDefaultUplink(now, entry, family)
+	return mesh.Decision{Path: mesh.NewBreakoutPath(index), Reason: mesh.ReasonDefaultPath}, isSelected
 }
 
 // selectDefaultUplink returns the first uplink of the policy's default path, once all that it permits have been silent for 10 s (P4).

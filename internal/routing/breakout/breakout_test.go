@@ -81,8 +81,8 @@ func (n *network) runFor(duration time.Duration, check func()) {
 }
 
 func (n *network) getSelected() int {
-	if index, isSelected := n.selection.Uplinks[breakout.Choice{Policy: policy.DefaultID}]; isSelected {
-		return int(index)
+	if decision, isSelected := n.selection.Decisions[breakout.Choice{Policy: policy.DefaultID}]; isSelected {
+		return int(decision.Path.Local)
 	}
 	return noUplink
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -52,16 +51,23 @@ type link struct {
 	isFailed  bool
 }
 
-func (l *link) recordAnswer(now mesh.Time, source netip.Addr, sequence uint16) {
+func (l *link) recordAnswer(now mesh.Time, source netip.Addr, sequence uint16) (sendTime mesh.Time, delay time.Duration) {
 	index := slices.IndexFunc(l.probes, func(sent probe) bool { return sent.sequence == sequence && sent.target == source })
-	if index >= 0 && l.probes[index].roundTrip == 0 {
-		l.probes[index].roundTrip = max(now.Sub(l.probes[index].sendTime), time.Microsecond)
-		l.silenceTime, l.isFailed = 0, false
+	if index < 0 || l.probes[index].roundTrip != 0 {
+		return 0, 0
 	}
+	answered := &l.probes[index]
+	answered.roundTrip, l.silenceTime, l.isFailed = max(now.Sub(answered.sendTime), time.Microsecond), 0, false
+	for _, sent := range l.probes {
+		if sent.target == source && sent.roundTrip != 0 {
+			delay = max(delay, answered.roundTrip-sent.roundTrip)
+		}
+	}
+	return answered.sendTime, delay
 }
 
 func (l *link) reviewProbes(now mesh.Time) {
-	l.probes = slices.DeleteFunc(l.probes, func(sent probe) bool { return now.Sub(sent.sendTime) > mesh.MaxMeasurementAge })
+	l.probes = slices.DeleteFunc(l.probes, func(sent probe) bool { return now.Sub(sent.sendTime) > mesh.MaxMeasurementAge-MaxSelectionAge })
 	var longest time.Duration
 	var answeredTime mesh.Time
 	for _, sent := range l.probes {
@@ -121,11 +127,14 @@ func (l *link) addProbe(now mesh.Time, target netip.Addr) (sequence uint16) {
 
 // measureTarget returns the quality of the link to target, and whether that has answered within maxProofAge.
 // Loss and jitter are those of the round trip.
-func (l *link) measureTarget(now mesh.Time, target netip.Addr) (metrics policy.Metrics, isFresh bool) {
+func (l *link) measureTarget(now mesh.Time, target netip.Addr) (metrics Measurement, isFresh bool) {
 	var answerCount, lossCount, sum, squareSum, differenceSum, previous float64
 	for _, sent := range l.probes {
-		switch age := now.Sub(sent.sendTime); {
-		case sent.target != target:
+		if sent.target != target {
+			continue
+		}
+		age := now.Sub(sent.sendTime)
+		switch metrics.Age = max(metrics.Age, age); {
 		case sent.roundTrip != 0:
 			milliseconds := float64(sent.roundTrip) / float64(time.Millisecond)
 			if answerCount++; answerCount > 1 {
@@ -137,7 +146,7 @@ func (l *link) measureTarget(now mesh.Time, target netip.Addr) (metrics policy.M
 			lossCount++
 		}
 	}
-	if answerCount > 0 {
+	if metrics.SampleCount = int(answerCount + lossCount); answerCount > 0 {
 		metrics.LatencyMs, metrics.LossPercent = sum/answerCount, 100*lossCount/(answerCount+lossCount)
 		metrics.LatencyStddevMs = math.Sqrt(max(squareSum/answerCount-metrics.LatencyMs*metrics.LatencyMs, 0))
 		metrics.JitterMs = differenceSum / max(answerCount-1, 1)

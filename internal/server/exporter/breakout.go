@@ -23,10 +23,10 @@ func (breakoutCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c breakoutCollector) Collect(metrics chan<- prometheus.Metric) {
 	status, sink := c.getStatus(), metricSink(metrics)
-	for choice, index := range status.Selection.Uplinks {
+	for choice, decision := range status.Selection.Decisions {
 		sink.addGauge("breakout_selected", "1 for the uplink by which a policy's new connections break out.", 1, prometheus.Labels{
 			"policy": status.Config.Policies.ByID(choice.Policy).Name, "family": choice.Family.String(),
-			"uplink": status.Config.Site(c.site).Uplinks[index].Name,
+			"uplink": status.Config.Site(c.site).Uplinks[decision.Path.Local].Name,
 		})
 	}
 	for link := range breakout.IterateLinks {
