@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 )
@@ -137,6 +139,45 @@ func TestRebootKeepsATupleAtItsSilentSiteForTheFailoverDelay(t *testing.T) {
 		expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, site)
 		expectEqual(t, "dwell", f.owner.Flows().Find(id).DwellEnd() > f.Now, true)
 	}
+}
+
+func TestRebootKeepsATupleOnAPathThatAnEditHasForbidden(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	original := f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path
+	setCutOff(f.owner, true)
+	f.applyEdit("update policy default transports=[broadband,cellular]")
+	setCutOff(f.Nodes[2-original.Site], true) // The other site's silence leaves the holder in doubt.
+	f.owner.Reboot(t)
+	setCutOff(f.owner, false)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(5 * time.Second)
+	expectEqual(t, "path within the dwell time", f.getInfo(id).Decision.Path, original)
+	f.RunFor(mesh.MinDwellTime + 5*time.Second)
+	expectEqual(t, "uplink afterwards", f.getInfo(id).Decision.Path.Local, 1)
+}
+
+func TestTupleKeepsItsSiteAfterALongWaitForTheReplicas(t *testing.T) {
+	t.Parallel()
+	storage := &replaceableStorage{store.NewMemory()}
+	f := newFixture(t, func(options *gateway.Options) {
+		if options.Site == 6 {
+			options.Storage = storage
+		}
+	})
+	setCutOff(f.Nodes[0], true)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(5 * time.Second)
+	expectEqual(t, "first site", f.getInfo(id).Decision.Path.Site, 2)
+	setCutOff(f.Nodes[0], false)
+	setCutOff(f.owner, true)
+	storage.Memory = store.NewMemory()
+	f.owner.Reboot(t)
+	id = f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(40 * time.Second)
+	setCutOff(f.owner, false)
+	f.RunFor(10 * time.Second)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, 2)
 }
 
 // The first site misses the close, so both hold the flow.

@@ -138,6 +138,9 @@ func (t *Table) confirmHolder(now mesh.Time, group *Group) (isConfirmed, mustWai
 		return false, true
 	}
 	err := t.groups.ConfirmAdoption(now, group.Group)
+	if errors.Is(err, pathgroup.ErrNotPermitted) { // An edit is no failure, so the flow must stay for its dwell time (P5).
+		err = t.groups.TestPaths(now, group.Group)
+	}
 	if err == nil {
 		group.testTime = now
 	}

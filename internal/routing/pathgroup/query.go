@@ -35,6 +35,7 @@ type Answer struct {
 
 type query struct {
 	answer          Answer
+	timeout         time.Duration
 	deadline        mesh.Time
 	holderSite      mesh.SiteID // the last that has named a group which leads to it
 	holderTime      mesh.Time
@@ -60,12 +61,13 @@ type queryIndex struct {
 }
 
 // QueryTuple asks sites about the connection with key, unless a query for it is running. An EventAnswered follows once all
-// have answered, or after timeout. The caller bounds the number of queries, because each holds a connection or a flow of its own.
+// have answered, or timeout after the gateway has caught up.
+// The caller bounds the number of queries, because each holds a connection or a flow of its own.
 func (t *Table) QueryTuple(now mesh.Time, key mesh.ConnectionKey, sites []mesh.SiteID, timeout time.Duration) {
 	if t.queries.byKey[key] != nil {
 		return
 	}
-	started := &query{answer: Answer{Key: key}, deadline: now.Add(timeout), unansweredSites: slices.Clone(sites)}
+	started := &query{answer: Answer{Key: key}, timeout: timeout, deadline: now.Add(timeout), unansweredSites: slices.Clone(sites)}
 	if len(sites) == 0 {
 		t.endQuery(now, started)
 		return
@@ -106,7 +108,9 @@ func (t *Table) expireQueries(now mesh.Time) {
 	}
 	t.queries.expiryTime = now.Add(queryExpiryInterval)
 	t.queries.running = slices.DeleteFunc(t.queries.running, func(running *query) bool {
-		if len(running.unansweredSites) > 0 && now >= running.deadline {
+		if t.isCatchingUp { // Nothing can use the answer yet, and the site may become reachable only with the replicas.
+			running.deadline = now.Add(running.timeout)
+		} else if len(running.unansweredSites) > 0 && now >= running.deadline {
 			t.EndQuery(now, running.answer.Key)
 		}
 		return len(running.unansweredSites) == 0
