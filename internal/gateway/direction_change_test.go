@@ -9,7 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // checkDirectionChange opens a flow on a line that fails inbound, then both ways for overlap, and then outbound.
@@ -43,14 +42,11 @@ func checkDirectionChange(t *testing.T, overlap time.Duration) error {
 
 func TestNoFlowStartsOnALineWhoseFailureChangesDirection(t *testing.T) {
 	t.Parallel()
-	if err := checkDirectionChange(t, 200*time.Millisecond); err != nil {
-		t.Error(err)
+	for _, overlap := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+		if err := checkDirectionChange(t, overlap); err != nil {
+			t.Errorf("overlap %v: %v", overlap, err)
+		}
 	}
-}
-
-func TestFlowIsExpectedToStartOnALineWhoseFailureChangesDirectionAtOnce(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 543, checkDirectionChange(t, 10*time.Millisecond))
 }
 
 func TestWaitingFlowStartsSoonAfterAnInboundFailureEnds(t *testing.T) {

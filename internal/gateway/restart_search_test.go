@@ -8,7 +8,6 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // measureReturnOnCellular restarts the owner of a flow with only its cellular uplink, and opens the tuple again. It returns when both ends use that.
@@ -77,5 +76,7 @@ func TestFlowThatIsRestoredOnADeadPathAvoidsARelayedPathThatFailsMeanwhile(t *te
 	f.RunFor(time.Second)
 	f.target.Impairments[mpls], f.target.Impairments[isp] = addLoss(1), addLoss(1)
 	f.waitUntil(5*time.Second, "the move to cellular", func() bool { return f.decisions[id].Path.Remote == lte })
-	knownbug.ExpectFailure(t, 802, checkFailoverTime(f.Now.Sub(startTime)))
+	if err := checkFailoverTime(f.Now.Sub(startTime)); err != nil {
+		t.Error(err)
+	}
 }

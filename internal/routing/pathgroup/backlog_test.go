@@ -1,13 +1,11 @@
 package pathgroup_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -52,11 +50,9 @@ func TestMoveReachesALateSiteInTimeDespiteThreeLosses(t *testing.T) {
 	}
 	f.expectMove(group, mesh.ReasonLowerCost, paths[1], nil)
 	f.Run(time.Second + 2*f.Delay)
-	var violation error
 	if path := f.remote.Table.FindMemberByTuple(newKey(1).Reverse()).Group().Paths.Primary.Reverse(f.remote.Site); path != paths[1] {
-		violation = fmt.Errorf("the remote site has the path %+v after 1 s and a round trip, expected %+v", path, paths[1])
+		t.Errorf("the remote site has the path %+v after 1 s and a round trip, expected %+v", path, paths[1])
 	}
-	knownbug.ExpectFailure(t, 803, violation)
 	f.Run(time.Second)
 	f.expectPath(1, paths[1])
 }

@@ -41,6 +41,8 @@ const (
 	// the newest acknowledgement, for backlogLifetime. maxBacklogMargin leaves a second attempt within P6's second.
 	maxBacklogMargin = 400 * time.Millisecond
 	backlogLifetime  = 2 * time.Second
+	// A timeout despite that margin suggests loss, and on a congested line a group needs more than two further attempts.
+	maxBacklogRetryTimeout = 3 * retryStep
 	// silentTimeout applies to routine updates while no path to the site is live, so that silence lowers the load.
 	silentTimeout = 5 * time.Second
 
@@ -341,11 +343,17 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if len(update.items) == 0 {
 		return
 	}
+	_, hasGroup := update.items[0].item.(*Group)
 	path, timeout := o.selectPath(now, p, urgency)
 	if path.Site != 0 {
 		o.sender.Send(now, path, urgency, o.writer.Bytes()) // A refusal counts as a loss.
 	}
-	update.deadline = now.Add(timeout + p.backlog.getMargin(now))
+	if margin := p.backlog.getMargin(now); p.attempt == 0 || !hasGroup {
+		timeout += margin
+	} else {
+		timeout = max(timeout, min(retryStep+margin, maxBacklogRetryTimeout))
+	}
+	update.deadline = now.Add(timeout)
 	p.updates = append(p.updates, update)
 	if p.inFlightCount++; p.silenceTime == 0 {
 		p.silenceTime = now

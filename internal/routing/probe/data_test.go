@@ -316,16 +316,18 @@ func TestFailureShowsSoonOnAPathThatGotItsFirstFlowDuringATest(t *testing.T) {
 
 func TestReplyOfABusyPeerConfirmsARecovery(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		holdTime                              time.Duration
+		holdTime, roundTrip                   time.Duration
 		hasRestarted, hasBacklog, isConfirmed bool
 	}{
-		"held echo":     {holdTime: 200 * time.Millisecond},
-		"routine reply": {holdTime: 2 * tickInterval, isConfirmed: true},
+		"held echo":     {holdTime: 200 * time.Millisecond, roundTrip: time.Second},
+		"routine reply": {holdTime: 2 * tickInterval, roundTrip: time.Second, isConfirmed: true},
+		"fast path":     {holdTime: 2 * tickInterval, roundTrip: 200 * time.Millisecond},
 		"restart":       {holdTime: time.Second, hasRestarted: true, isConfirmed: true},
 		"backlog":       {holdTime: time.Second, hasBacklog: true, isConfirmed: true},
 	} {
 		f := newTunnelFixture(t, mesh.DataCounters{})
 		monitor := f.receiver.monitor
+		monitor.roundTrip = testCase.roundTrip
 		monitor.recoveryTime, monitor.answerTime = f.now, monitor.lastRoundTripTime.Add(testCase.holdTime)
 		if testCase.hasRestarted {
 			f.receiver.prober.HandlePeerRestart(f.now, monitor.Path.Site)

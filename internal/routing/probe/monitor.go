@@ -148,8 +148,9 @@ func (m *Monitor) IsOverdue(now mesh.Time) bool {
 }
 
 // AwaitsFirstAnswer reports whether flows were restored on the path so recently that a long round trip explains its StateDown.
+// That ends early enough before the deadline for a search and a test of the next path.
 func (m *Monitor) AwaitsFirstAnswer(now mesh.Time) bool {
-	return m.roundTripCount == 0 && m.isInUse() && now.Sub(m.demand.firstUseTime) < mesh.FailureTimeout-failureSilence
+	return m.roundTripCount == 0 && m.isInUse() && m.FailureDeadline().Sub(now) > failureSilence
 }
 
 // HadOutage reports whether the path, and not its whole peer, stopped answering within the window.
@@ -204,11 +205,12 @@ func (m *Monitor) StallDuration() time.Duration { return m.shard.stallDuration }
 // RecoveryTime returns the end of the path's latest outage, which may have preceded its first answer, or 0.
 func (m *Monitor) RecoveryTime() mesh.Time { return m.recoveryTime }
 
-// IsRecoveryUnconfirmed reports whether the only sign of that end is an echo that the peer has held.
-// The two directions may then have delivered one after the other, and never together.
+// IsRecoveryUnconfirmed reports whether the only sign of that end is a round trip that began before it. The two directions may then
+// have delivered one after the other, and never together. A slow path has no time for another, so only a held echo is doubted there.
 func (m *Monitor) IsRecoveryUnconfirmed(now mesh.Time) bool {
 	// A peer answers a routine request at its next tick. One that is busy, as after its start, holds every echo for longer.
 	isBusy := m.getLatenessMargin(now) > m.shard.options.TickInterval ||
 		m.Peer.restartTime != 0 && now.Sub(m.Peer.restartTime) < estimator.WindowDuration
-	return m.lastRoundTripTime < m.recoveryTime && m.answerTime.Sub(m.lastRoundTripTime) > 3*m.shard.options.TickInterval && !isBusy
+	isHeld := m.answerTime.Sub(m.lastRoundTripTime) > 3*m.shard.options.TickInterval
+	return m.lastRoundTripTime < m.recoveryTime && (isHeld || m.roundTrip < initialTimeout) && !isBusy
 }

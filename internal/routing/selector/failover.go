@@ -33,7 +33,7 @@ func (p *Planner) planFailover(now mesh.Time, group *Group, alternatives []PathS
 	if current.Liveness == LivenessFailed && group.IsLocalUplinkSilent && current.LastTestTime.Sub(group.StartTime).Abs() < current.Timeout {
 		minTime = 0
 	}
-	ranked := p.rankPaths(now, alternatives, group.Policy, minTime)
+	ranked := p.rankPaths(now, alternatives, group.Policy, max(minTime, findSecondFailureTime(group, alternatives)))
 	isWaiting := p.testUnranked(now, plan, &ranked)
 	// A search waits for the known paths, but not for a slow one.
 	mayWait := isWaiting && group.SearchTime == 0 && now.Sub(group.StartTime) < 2*betterPathTimeout
@@ -45,7 +45,7 @@ func (p *Planner) planFailover(now mesh.Time, group *Group, alternatives []PathS
 	}
 	// A rise in delay makes every alternative miss its timeout. One that has answered since the present path stopped is still better.
 	if current.Liveness >= LivenessDown && !hasTimeFor(now, group, urgentDuration) {
-		for liveness := LivenessSuspect; liveness <= LivenessDown && len(ranked.candidates) == 0; liveness++ {
+		for liveness := LivenessUp; liveness <= LivenessDown && len(ranked.candidates) == 0; liveness++ {
 			p.rankLatePaths(now, &ranked, group, liveness)
 		}
 	}
@@ -53,6 +53,17 @@ func (p *Planner) planFailover(now mesh.Time, group *Group, alternatives []PathS
 	if current.Liveness >= LivenessDown && len(ranked.candidates) > 0 {
 		p.timeFailover(now, group, plan, &ranked, isWaiting)
 	}
+}
+
+// findSecondFailureTime returns the last round trip of those alternatives that answered during the outage of group and have
+// stopped since, or 0. The others may share that fault too, and testing them one after another would outlast the deadline.
+func findSecondFailureTime(group *Group, alternatives []PathState) (failureTime mesh.Time) {
+	for index := range alternatives {
+		if path := &alternatives[index]; path.LastRoundTripTime > group.StartTime && (path.IsOverdue || path.Liveness >= LivenessDown) {
+			failureTime = max(failureTime, path.LastRoundTripTime)
+		}
+	}
+	return failureTime
 }
 
 // rankLatePaths adds the paths to the site of group that have liveness, and a round trip during its outage that satisfies P3.
