@@ -19,6 +19,7 @@ contents:
   - {src: "${BINARY_DIRECTORY}/pathmesh", dst: /usr/bin/pathmesh, expand: true}
   - {src: "${BINARY_DIRECTORY}/pathmesh-lab", dst: /usr/bin/pathmesh-lab, expand: true}
   - {src: packaging/forwarding, dst: /usr/lib/pathmesh/forwarding, file_info: {mode: 0755}}
+  - {src: packaging/restart-gateway, dst: /usr/lib/pathmesh/restart-gateway, file_info: {mode: 0755}}
   - {src: packaging/retained-guard, dst: /usr/lib/pathmesh/retained-guard, file_info: {mode: 0755}}
   - {src: packaging/pathmesh.service, dst: /usr/lib/systemd/system/pathmesh.service}
   - {src: packaging/pathmesh-guard.service, dst: /usr/lib/systemd/system/pathmesh-guard.service}

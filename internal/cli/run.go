@@ -11,7 +11,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/daemon"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
-	"pathmesh.example/pathmesh/internal/sys/systemd"
 )
 
 func newRunCommand(*globalOptions) *cobra.Command {
@@ -56,7 +55,7 @@ func runGateway(command *cobra.Command, settingsPath string) (err error) {
 		return err
 	}
 	return daemon.Run(command.Context(), daemon.Options{
-		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: systemd.NotifyReady,
+		Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: daemon.NotifyStarted,
 		ReloadSignals: reloadSignals, Restart: daemon.Restart{Signals: restartSignals, Program: program, Inheritance: inheritance},
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/sys/systemd"
 )
@@ -72,6 +73,14 @@ func (i *Inheritance) confirmStart() {
 	time.AfterFunc(adoptionTimeout, i.queues.Close)
 }
 
+// NotifyStarted tells systemd, if that supervises the process, that the gateway runs.
+func NotifyStarted() error { return notifyStatus("started") }
+
+// notifyStatus sets a text that differs at each call. packaging/restart-gateway waits for that.
+func notifyStatus(event string) error {
+	return systemd.NotifyReady(fmt.Sprintf("%s at %s, running %s", event, time.Now().Format(time.RFC3339Nano), buildinfo.Version()))
+}
+
 // awaitStop returns errStopRequested once ctx is done, or at the first signal for which the program accepts the settings file.
 // It sets d.handover if the next program is to get one. It returns nil if taskCtx ends first.
 func (d *daemon) awaitStop(ctx, taskCtx context.Context, options Options) error {
@@ -90,6 +99,7 @@ func (d *daemon) awaitStop(ctx, taskCtx context.Context, options Options) error 
 		}
 		if err := cmp.Or(checkProgram(ctx, program, options.SettingsPath), checkIdentity(options.SettingsPath)); err != nil {
 			d.live.logAlways(slog.LevelError, "gateway not restarted", "error", err)
+			_ = notifyStatus("not restarted") // The log has the cause.
 			continue
 		}
 		d.live.logAlways(slog.LevelInfo, "gateway restarts in place", "program", program)

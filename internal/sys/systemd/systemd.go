@@ -21,8 +21,8 @@ const (
 // IsSupervising reports whether systemd expects notifications from this process.
 func IsSupervising() bool { return os.Getenv(socketVariable) != "" }
 
-// NotifyReady does nothing unless IsSupervising.
-func NotifyReady() error { return notify("READY=1", nil) }
+// NotifyReady reports that the service runs. status is one line for `systemctl status`. Like all notifications, it needs IsSupervising.
+func NotifyReady(status string) error { return notify("READY=1\nSTATUS="+status, nil) }
 
 // StoreDescriptors has systemd keep descriptors open for the next process of a restart. It closes them if the service stops instead.
 func StoreDescriptors(descriptors []int) error {

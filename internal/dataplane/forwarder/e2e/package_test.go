@@ -49,6 +49,7 @@ func (m *testMesh) createPackageRoot() string {
 	for name, content := range map[string]string{
 		"etc/passwd": "root:x:0:0::/root:/bin/sh\n", "etc/group": "root:x:0:\npathmesh:x:900:\n",
 		"bin/systemctl": mockSystemctl, "bin/deb-systemd-invoke": mockSystemctl,
+		"usr/sbin/policy-rc.d": "#!/bin/sh\n", // The modelled host lets packages start services, unlike a container image.
 	} {
 		path := filepath.Join(root, name)
 		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o700)); err != nil {
@@ -62,7 +63,7 @@ func (m *testMesh) createPackageRoot() string {
 	return root
 }
 
-func newMeshForPackage(t *testing.T) *testMesh {
+func newMeshForPackage(t testing.TB) *testMesh {
 	for _, program := range []string{"unshare", "useradd"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("the package's scripts require %s: %v", program, err)
@@ -118,7 +119,7 @@ func TestPackageGuardsUntilItIsPurged(t *testing.T) {
 	m.runMaintainerScript(root, "postrm", "purge")
 	m.client.checkGuardIsRemoved()
 	m.checkHostTraffic("after the purge")
-	if files := m.client.gateway.runScript("cd %q; find etc/systemd state usr ! -type d", root); files != "" {
+	if files := m.client.gateway.runScript("cd %q; find etc/systemd state usr ! -type d ! -name policy-rc.d", root); files != "" {
 		t.Errorf("the purge left these files:\n%s", files)
 	}
 	calls := m.client.gateway.runScript("cat %q/etc/systemctl.log", root)

@@ -110,8 +110,18 @@ func writePeriodically(connection net.Conn, size int, interval time.Duration) {
 
 // BenchmarkPlannedRestart measures the longest stall of a call's echo, which has a packet every 2 ms, and of a download of 20 Mbit/s.
 func BenchmarkPlannedRestart(b *testing.B) {
-	const downloadPort = 5300
 	m := startMesh(b)
+	m.measureRestarts(b, map[string]func(){
+		"in-place": func() { m.restartInPlace(m.client, "gateway started") },
+		"stop-start": func() {
+			_ = m.client.daemon.stopWithSignal(syscall.SIGTERM)
+			m.startDaemon(m.client)
+		},
+	})
+}
+
+func (m *testMesh) measureRestarts(b *testing.B, restartsByName map[string]func()) {
+	const downloadPort = 5300
 	var listener net.Listener
 	var call, download net.Conn
 	m.server.host.runInside(func() (err error) { listener, err = net.Listen("tcp", fmt.Sprint(":", downloadPort)); return err })
@@ -131,13 +141,7 @@ func BenchmarkPlannedRestart(b *testing.B) {
 	takeCallStall, takeDownloadStall := measureStalls(call), measureStalls(download)
 	stallsByUnit := map[string][]float64{}
 	for b.Loop() {
-		for name, restart := range map[string]func(){
-			"in-place": func() { m.restartInPlace(m.client, "gateway started") },
-			"stop-start": func() {
-				_ = m.client.daemon.stopWithSignal(syscall.SIGTERM)
-				m.startDaemon(m.client)
-			},
-		} {
+		for name, restart := range restartsByName {
 			_, _ = takeCallStall(), takeDownloadStall()
 			restart()
 			time.Sleep(2 * time.Second)
