@@ -224,6 +224,7 @@ func (s *branchShard) runBranches(dueTime mesh.Time) {
 // branch is the driver, the executor and the datagram sender of one routing core.
 type branch struct {
 	requester
+	churner
 	site         *config.Site
 	shard        *branchShard
 	core         *gateway.Gateway
@@ -283,13 +284,14 @@ func (p *branch) advanceCore(now mesh.Time) {
 	}
 	flows := p.core.Flows()
 	// A refused flow is opened again at the next call.
-	if flows.PendingCount() == 0 && flows.OwnedCount() < len(p.destinations) {
+	if flows.PendingCount() == 0 && flows.OwnedCount() < len(p.destinations) && len(p.shortFlows) == 0 {
 		_, _ = flows.Open(now, flow.Request{
 			Destination: mesh.Destination{Site: p.destinations[flows.OwnedCount()]}, Policy: p.core.Config().Policies.Default(),
 		})
 	}
+	openTime := p.churnFlows(now)
 	p.core.Advance(now)
-	p.deadline = p.core.NextDeadline()
+	p.deadline = min(p.core.NextDeadline(), openTime)
 	if index := getSampleIndex(now); index != p.sampleIndex {
 		p.sampleIndex = index
 		if !p.isServed(now) {
@@ -305,7 +307,7 @@ func (p *branch) isServed(now mesh.Time) bool {
 			liveFlowCount += group.FlowCount()
 		}
 	}
-	return p.hasSession() && liveFlowCount == len(p.destinations)
+	return p.hasSession() && liveFlowCount >= len(p.destinations)
 }
 
 func (p *branch) recordFlowEvent(event flow.Event) {

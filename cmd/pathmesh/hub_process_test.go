@@ -14,6 +14,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 )
@@ -36,6 +37,7 @@ func reserveCPUs(b *testing.B, count int) affinity.CPUs {
 // hubProcess is a gateway process with CPUs of its own.
 type hubProcess struct {
 	settingsPath string
+	socketPath   string
 	port         uint16
 	cpus         affinity.CPUs
 	process      *os.Process
@@ -45,6 +47,7 @@ type hubProcess struct {
 func newHubProcess(b *testing.B, genesis *config.Config, cpus affinity.CPUs) *hubProcess {
 	directory := b.TempDir()
 	h := &hubProcess{settingsPath: filepath.Join(directory, "gateway.yaml"), port: genesis.Site(hubSite).Uplinks[0].Endpoint.Port(), cpus: cpus}
+	h.socketPath = settings.GetAPISocket(filepath.Join(directory, "run"))
 	requireNoError(b, cmp.Or(
 		config.WriteGenesisFile(filepath.Join(directory, "genesis.bin"), genesis),
 		config.WriteKeyFile(filepath.Join(directory, "site.key"), configtest.SiteKey(hubSite)),
