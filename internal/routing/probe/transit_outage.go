@@ -15,26 +15,37 @@ type transitLink struct {
 // TransitOutages tells which trunks and routes have delivered on none of the tunnels that cross them for mesh.MaxRoundTripAge.
 // The inventory's regions and carriers are only hints, so this may shorten the wait for a test, but never replaces one.
 type TransitOutages struct {
-	isDown map[transitLink]bool // false if a tunnel over the link is not down; absent without evidence
+	prober *Prober
+	time   mesh.Time
+	isDown map[transitLink]bool // for the links that have been asked about
 }
 
-// FindTransitOutages derives the outages from all monitors, so its caller should keep the result for a tick.
+// FindTransitOutages returns the outages at now. The result caches its answers, so its caller should keep it for a tick.
 func (p *Prober) FindTransitOutages(now mesh.Time) *TransitOutages {
-	outages := &TransitOutages{isDown: make(map[transitLink]bool)}
-	for monitor := range p.Monitors {
-		if monitor.Path.IsRelayed() {
-			continue
-		}
-		isDelivering := monitor.lastRoundTripTime != 0 && now.Sub(monitor.echoArrivalTime) < mesh.MaxRoundTripAge
-		if !isDelivering && !monitor.showsTransitOutage(now) {
-			continue
-		}
-		for _, link := range listTransitLinks(monitor.Path.Local, monitor.Topology) {
-			wasDown, exists := outages.isDown[link]
-			outages.isDown[link] = !isDelivering && (wasDown || !exists)
-		}
+	return &TransitOutages{prober: p, time: now, isDown: make(map[transitLink]bool)}
+}
+
+func (o *TransitOutages) isLinkDown(link transitLink) bool {
+	isDown, exists := o.isDown[link]
+	if !exists {
+		isDown = o.prober.isTransitLinkDown(o.time, link)
+		o.isDown[link] = isDown
 	}
-	return outages
+	return isDown
+}
+
+// isTransitLinkDown stops at the first tunnel that delivers, so only an outage makes it visit all monitors of a hub.
+func (p *Prober) isTransitLinkDown(now mesh.Time, link transitLink) (isDown bool) {
+	for monitor := range p.Monitors {
+		if links := listTransitLinks(monitor.Path.Local, monitor.Topology); monitor.Path.IsRelayed() || links[0] != link && links[1] != link {
+			continue
+		}
+		if monitor.lastRoundTripTime != 0 && now.Sub(monitor.echoArrivalTime) < mesh.MaxRoundTripAge {
+			return false
+		}
+		isDown = isDown || monitor.showsTransitOutage(now)
+	}
+	return isDown
 }
 
 // showsTransitOutage reports whether the tunnel, which once delivered, has long left its probes unanswered although
@@ -48,7 +59,7 @@ func (m *Monitor) showsTransitOutage(now mesh.Time) bool {
 // Affects reports whether the tunnel of monitor crosses a link that is down.
 func (o *TransitOutages) Affects(monitor *Monitor) bool {
 	links := listTransitLinks(monitor.Path.Local, monitor.Topology)
-	return !monitor.Path.IsRelayed() && (o.isDown[links[0]] || o.isDown[links[1]])
+	return !monitor.Path.IsRelayed() && (o.isLinkDown(links[0]) || o.isLinkDown(links[1]))
 }
 
 // listTransitLinks returns the route of a tunnel and its local trunk, or the route twice if it stays behind that trunk.
