@@ -161,7 +161,7 @@ func (p *peer) hasBacklog() bool { return p.advertisedRate > backlogThreshold }
 // classifyMessage returns the class of a message for which its sender states none.
 func classifyMessage(messageType wire.MessageType) mesh.MessageClass {
 	switch messageType {
-	case wire.MessagePong, wire.MessageFragmentAck, wire.MessageFlowAck, wire.MessageLegReport, wire.MessageGrant:
+	case wire.MessagePong, wire.MessageFragmentAck, wire.MessageFlowAck, wire.MessageGroupAck, wire.MessageLegReport, wire.MessageGrant:
 		return mesh.ClassAgreed
 	case wire.MessageStandbyNotice:
 		return mesh.ClassStandby

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 var branchToHub = mesh.Path{Site: relayA}
@@ -104,6 +105,21 @@ func TestLastingBacklogLimitsTheMessagesThatItCauses(t *testing.T) {
 		if expected := expectedRate * int(duration.Seconds()); count < expected-1 || count > expected+1 {
 			t.Errorf("class %d: %d messages in %v, expected %d", class, count, duration, expected)
 		}
+	}
+}
+
+// A refused acknowledgement would make its receiver repeat the update, which adds to the backlog.
+func TestHubWithBacklogAcknowledgesEveryUpdateAndStatesItsRate(t *testing.T) {
+	n := newConnectedTestNetwork(t, branchA, branchToHub)
+	hub, branch, refusedCount := n.getNode(relayA), n.getNode(branchA), 0
+	n.runPeriodically(5*time.Second, capacityInterval, func() {
+		hub.recordBacklog()
+		if !hub.Send(n.now, mesh.Path{Site: branchA}, mesh.Routine, []byte{byte(wire.MessageGroupAck), 0}) {
+			refusedCount++
+		}
+	})
+	if refusedCount != 0 || !branch.HasBacklog(relayA) {
+		t.Errorf("%d acknowledgements were refused, and the branch sees a backlog: %t; expected 0 and true", refusedCount, branch.HasBacklog(relayA))
 	}
 }
 

@@ -5,7 +5,7 @@ import "math"
 // CarriesRate reports whether a MessageRate follows a message of type t: a probe, or a short message that a busy hub sends sooner.
 func (t MessageType) CarriesRate() bool {
 	switch t {
-	case MessagePong, MessageFragmentAck, MessageSignalDelivery, MessageLegReport, MessageFlowAck:
+	case MessagePong, MessageFragmentAck, MessageSignalDelivery, MessageLegReport, MessageFlowAck, MessageGroupAck:
 		return true
 	}
 	return t.Protocol() == ProtocolProbe

@@ -34,6 +34,33 @@ func TestLateSiteGetsFewRepetitions(t *testing.T) {
 	}
 }
 
+func TestLateSiteGetsRoutineChangesInFewerMessages(t *testing.T) {
+	const changeCount, changeInterval = 500, 20 * time.Millisecond
+	countMessages := func(backlog time.Duration) int {
+		f := newFixture(t)
+		group := f.openFlow()
+		f.Run(time.Second)
+		f.remote.Backlog = backlog
+		previousCount := f.owner.SentCount
+		for index := range changeCount {
+			description := pathgroup.Member{ID: f.owner.Table.AllocateMemberID(), Key: newKey(2 + index), Rate: 1000}
+			if _, err := f.owner.Table.AddMember(f.Now, group, description, mesh.Routine); err != nil {
+				t.Fatal(err)
+			}
+			f.Run(changeInterval)
+		}
+		messageCount := f.owner.SentCount - previousCount
+		f.Run(time.Second)
+		if _, inboundCount := f.remote.Table.CountMembers(); inboundCount != 1+changeCount {
+			t.Errorf("backlog %v: %d inbound members 1 s after the last change, expected %d", backlog, inboundCount, 1+changeCount)
+		}
+		return messageCount
+	}
+	if idleCount, lateCount := countMessages(0), countMessages(300*time.Millisecond); lateCount > idleCount*2/3 {
+		t.Errorf("%d messages to a late site, expected at most two thirds of the %d to an idle one", lateCount, idleCount)
+	}
+}
+
 func TestMoveReachesALateSiteInTimeDespiteThreeLosses(t *testing.T) {
 	f := newFixture(t)
 	f.remote.Backlog = 200 * time.Millisecond

@@ -30,6 +30,8 @@ const (
 
 	// routineDelay lets routine changes share a message.
 	routineDelay = 100 * time.Millisecond
+	// Towards a site whose core is behind, that delay grows by its backlog, up to maxRoutineDelay. A message costs it as much as several records.
+	maxRoutineDelay = 250 * time.Millisecond
 	// The first timeout is the round trip plus a margin. A routine update waits for the receiver's tick.
 	urgentMargin  = 25 * time.Millisecond
 	routineMargin = 150 * time.Millisecond
@@ -170,7 +172,7 @@ func (o *outbox) enqueueChange(now mesh.Time, site mesh.SiteID, changed item, ur
 		o.peers[site] = p
 	}
 	if urgency == mesh.Routine {
-		now = now.Add(routineDelay)
+		now = now.Add(min(routineDelay+p.backlog.getMargin(now)/2, maxRoutineDelay))
 	} else {
 		o.urgentTime = min(o.urgentTime, now)
 	}
