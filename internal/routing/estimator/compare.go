@@ -42,10 +42,10 @@ const maxComparisonAge = WindowDuration / 2
 
 // countLoss returns the packets whose outcome became known after startTime.
 func (s *series) countLoss(now, startTime mesh.Time) lossCount {
-	var total samples
+	var total lossSamples
 	for index := len(s.buckets) - 1; index >= 0 && s.buckets[index].startTime >= startTime; index-- {
 		if now.Sub(s.buckets[index].oldestTime) < maxComparisonAge {
-			total.add(&s.buckets[index].samples)
+			total.addLoss(&s.buckets[index].lossSamples)
 		}
 	}
 	return total.countLoss()

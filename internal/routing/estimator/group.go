@@ -47,8 +47,8 @@ type lossGroup struct {
 	attributedLoss  float64
 }
 
-func (g *lossGroup) addLoss(now mesh.Time, from *member, added *samples) {
-	g.series.add(now, added)
+func (g *lossGroup) addLoss(now mesh.Time, from *member, added *lossSamples) {
+	g.series.addLoss(now, added)
 	if added.countLoss().lostCount <= 0 {
 		return
 	}
@@ -142,9 +142,9 @@ func (g *lossGroup) estimateLoss(now mesh.Time, maxAge time.Duration, scratch []
 //
 // Each member's losses are capped at one standard deviation above what the common rate predicts, and the rate is computed
 // again. Loss that all members share survives this. Loss in a minority shrinks to about one packet for each member.
-func extractSharedLoss(members []memberLoss, span, view int, packetCount float32) sum {
+func extractSharedLoss(members []memberLoss, span, view int, packetCount float32) packetSum {
 	const iterationCount = 4
-	maxMemberCount, otherCount, shared := packetCount/minSourceCount, packetCount, sum{}
+	maxMemberCount, otherCount, shared := packetCount/minSourceCount, packetCount, packetSum{}
 	sources := make([]uint32, 0, minSourceCount)
 	for index := range members {
 		packets := members[index].views[span][view]
@@ -155,7 +155,7 @@ func extractSharedLoss(members []memberLoss, span, view int, packetCount float32
 	}
 	shared.count += max(0, otherCount) // A member's run can begin before the group's, and so have more packets.
 	if len(sources) < minSourceCount || shared.count <= 0 {
-		return sum{}
+		return packetSum{}
 	}
 	commonRate := float32(1)
 	for range iterationCount + 1 {

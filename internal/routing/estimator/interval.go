@@ -36,6 +36,8 @@ func selectRun(bound func(span int) Interval) (selected Interval, selectedSpan i
 
 func (s sum) computeMean() float64 { return float64(s.total / max(s.count, 1)) }
 
+func (s packetSum) computeMean() float64 { return float64(s.total / max(s.count, 1)) }
+
 func (s sum) computeStddev() float64 {
 	return math.Sqrt(max(0, float64(s.squareTotal)-float64(s.total)*s.computeMean()) / float64(max(s.count-1, 1)))
 }
@@ -51,7 +53,7 @@ func boundMean(values sum, minStddev float64) Interval {
 }
 
 // boundLoss bounds a loss rate in percent, by the Wilson-Hilferty approximation for a Poisson count.
-func boundLoss(packets sum) Interval {
+func boundLoss(packets packetSum) Interval {
 	if packets.total <= 0 || packets.count <= 0 {
 		return Interval{}
 	}
@@ -67,11 +69,11 @@ func boundLoss(packets sum) Interval {
 
 // lossViews holds the packets of the inbound direction, of the outbound one, and of both.
 // Loss in both directions is significant in their sum first.
-type lossViews [3]sum
+type lossViews [3]packetSum
 
 const bothDirections = 2
 
-func (s *samples) listLossViews() lossViews {
+func (s *lossSamples) listLossViews() lossViews {
 	both := s.loss[Inbound]
 	both.add(s.loss[Outbound])
 	return lossViews{s.loss[Inbound], s.loss[Outbound], both}
@@ -98,7 +100,7 @@ func (c *lossCount) add(other lossCount) {
 	c.count, c.lostCount = c.count+other.count, c.lostCount+other.lostCount
 }
 
-func (s *samples) countLoss() lossCount {
+func (s *lossSamples) countLoss() lossCount {
 	return lossCount{min(s.loss[Inbound].count, s.loss[Outbound].count), max(s.loss[Inbound].total, s.loss[Outbound].total)}
 }
 

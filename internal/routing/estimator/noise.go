@@ -24,7 +24,7 @@ func (u *uplinkGroups) updateNoise(now mesh.Time) {
 	totals := u.uplink.series.sumRuns(now, WindowDuration-noiseLifetime)
 	packets, newer := totals.getWindow().listLossViews()[bothDirections], totals[spanCount-2].listLossViews()[bothDirections]
 	// Traffic that has only just begun has no older half.
-	if older := (sum{count: packets.count - newer.count, total: packets.total - newer.total}); older.count >= newer.count/4 {
+	if older := (packetSum{count: packets.count - newer.count, total: packets.total - newer.total}); older.count >= newer.count/4 {
 		packets = older
 	}
 	u.noisePercent, u.noiseExpiryTime = 100*packets.computeMean(), now.Add(noiseLifetime)

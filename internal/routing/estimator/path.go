@@ -99,7 +99,7 @@ func (p *Path) getQueueGroup() *queueGroup {
 // AddRoundTrip stores a round trip that began at startTime.
 func (p *Path) AddRoundTrip(now, startTime mesh.Time, roundTrip time.Duration) {
 	roundTripMs := float32(units.ToMilliseconds(roundTrip))
-	p.series.add(now, &samples{oldestTime: startTime, roundTrip: newSum(roundTripMs), maxRoundTripMs: roundTripMs})
+	p.series.addDelays(now, startTime, &delaySamples{roundTrip: newSum(roundTripMs), maxRoundTripMs: roundTripMs})
 	p.expiryTime, p.latestRoundTripMs = 0, roundTripMs
 	if !p.isPooled() || now < p.nextGrowthTime {
 		return
@@ -116,9 +116,9 @@ func (p *Path) AddRoundTrip(now, startTime mesh.Time, roundTrip time.Duration) {
 
 // AddJitter stores the difference between two consecutive one-way delays, of which the first was taken after startTime.
 func (p *Path) AddJitter(now, startTime mesh.Time, direction Direction, difference time.Duration) {
-	added, differenceMs := samples{oldestTime: startTime}, units.ToMilliseconds(difference.Abs())
+	added, differenceMs := delaySamples{}, units.ToMilliseconds(difference.Abs())
 	added.jitter[direction] = newSum(float32(differenceMs))
-	p.series.add(now, &added)
+	p.series.addDelays(now, startTime, &added)
 	if differenceMs > p.own.Upper.JitterMs {
 		p.expiryTime = 0
 	}
@@ -126,9 +126,9 @@ func (p *Path) AddJitter(now, startTime mesh.Time, direction Direction, differen
 
 // AddLoss stores the outcome of packets that were sent after startTime. A negative lostCount retracts losses that were reordering.
 func (p *Path) AddLoss(now, startTime mesh.Time, direction Direction, packetCount, lostCount int) {
-	added := samples{oldestTime: startTime}
-	added.loss[direction] = sum{count: float32(packetCount), total: float32(lostCount)}
-	p.series.add(now, &added)
+	added := lossSamples{oldestTime: startTime}
+	added.loss[direction] = packetSum{count: float32(packetCount), total: float32(lostCount)}
+	p.series.addLoss(now, &added)
 	if lostCount != 0 {
 		p.expiryTime = 0
 	}
@@ -232,10 +232,10 @@ func (e *Estimate) addBounds(pathRuns *runs) {
 
 // computeLossStddev returns the standard deviation of the worse direction's loss over one-second buckets.
 func (s *series) computeLossStddev(now mesh.Time) (percent float64) {
-	var seconds [mesh.MaxMeasurementAge / time.Second]samples
+	var seconds [mesh.MaxMeasurementAge / time.Second]lossSamples
 	for index := range s.buckets {
 		if existing := &s.buckets[index]; !existing.isExpired(now) {
-			seconds[max(0, now.Sub(existing.startTime))/time.Second].add(&existing.samples)
+			seconds[max(0, now.Sub(existing.startTime))/time.Second].addLoss(&existing.lossSamples)
 		}
 	}
 	for direction := range 2 {

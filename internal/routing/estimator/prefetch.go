@@ -16,7 +16,10 @@ func (p *Path) PrefetchSamples(depth prefetch.Depth) {
 
 // prefetchNewest prefetches the buckets that add is likely to merge into, and the next unused one.
 func (s *series) prefetchNewest() {
-	prefetch.Slice(s.buckets[max(len(s.buckets)-2, 0):min(len(s.buckets)+1, cap(s.buckets))])
+	start, end := max(len(s.buckets)-2, 0), min(len(s.buckets)+1, cap(s.buckets))
+	if prefetch.Slice(s.buckets[start:end]); s.delays != nil {
+		prefetch.Slice(s.delays[start:end])
+	}
 }
 
 // Prefetch prefetches the groups that Update reads.

@@ -109,14 +109,14 @@ func (e *Estimator) SetDataQueue(uplink mesh.UplinkIndex, excessMs float64, olde
 // sumBaseline returns the round trips of the baseline period.
 func (s *series) sumBaseline(now mesh.Time) (baseline sum, oldestTime mesh.Time) {
 	oldestTime = now
-	for index := range s.buckets {
+	for index := range s.delays {
 		existing := &s.buckets[index]
 		age := now.Sub(existing.startTime)
 		if age < minBaselineAge {
 			break
 		}
-		if age < maxBaselineAge && existing.roundTrip.count > 0 && now.Sub(existing.oldestTime) < maxReportedAge {
-			baseline.add(existing.roundTrip)
+		if age < maxBaselineAge && s.delays[index].roundTrip.count > 0 && now.Sub(existing.oldestTime) < maxReportedAge {
+			baseline.add(s.delays[index].roundTrip)
 			oldestTime = min(oldestTime, existing.oldestTime)
 		}
 	}

@@ -30,7 +30,7 @@ const (
 	Outbound
 )
 
-// sum holds the moments of some values. For loss, a value is 1 for a lost packet and 0 for a delivered one.
+// sum holds the moments of some delays.
 type sum struct {
 	count, total, squareTotal float32
 }
@@ -43,78 +43,130 @@ func (s *sum) add(other sum) {
 	s.squareTotal += other.squareTotal
 }
 
-// samples is an additive summary of measurements. The zero value is empty.
-type samples struct {
-	oldestTime     mesh.Time // no sample was taken earlier
-	roundTrip      sum
-	maxRoundTripMs float32
-	jitter, loss   [2]sum // by Direction
+// packetSum counts packets. total is the number of lost ones.
+type packetSum struct {
+	count, total float32
 }
 
-func (s *samples) add(other *samples) {
+func (s *packetSum) add(other packetSum) { s.count, s.total = s.count+other.count, s.total+other.total }
+
+// samples is an additive summary of measurements. The zero value is empty.
+type samples struct {
+	lossSamples
+	delaySamples
+}
+
+// lossSamples is the part of samples that risk groups have too.
+type lossSamples struct {
+	oldestTime mesh.Time    // no sample of either part was taken earlier
+	loss       [2]packetSum // by Direction
+}
+
+func (s *lossSamples) addLoss(other *lossSamples) {
 	if s.oldestTime == 0 || other.oldestTime != 0 && other.oldestTime < s.oldestTime {
 		s.oldestTime = other.oldestTime
 	}
+	s.loss[Inbound].add(other.loss[Inbound])
+	s.loss[Outbound].add(other.loss[Outbound])
+}
+
+type delaySamples struct {
+	roundTrip      sum
+	maxRoundTripMs float32
+	jitter         [2]sum // by Direction
+}
+
+func (s *delaySamples) addDelays(other *delaySamples) {
 	s.roundTrip.add(other.roundTrip)
-	s.maxRoundTripMs = max(s.maxRoundTripMs, other.maxRoundTripMs)
-	for direction := range s.loss {
-		s.jitter[direction].add(other.jitter[direction])
-		s.loss[direction].add(other.loss[direction])
+	if other.maxRoundTripMs > s.maxRoundTripMs {
+		s.maxRoundTripMs = other.maxRoundTripMs
 	}
+	s.jitter[Inbound].add(other.jitter[Inbound])
+	s.jitter[Outbound].add(other.jitter[Outbound])
 }
 
 // bucket holds the samples that became known at about startTime. They may have been taken earlier.
 type bucket struct {
 	startTime mesh.Time
-	samples
+	lossSamples
 }
 
 func (b *bucket) isExpired(now mesh.Time) bool { return now.Sub(b.oldestTime) >= WindowDuration }
 
 // series holds the samples of a hard window (P4), in buckets that widen with age. The zero value is empty.
+//
+// Most samples and scans concern only loss, and series are the largest part of a gateway's memory, so the delays are stored apart.
 type series struct {
-	buckets []bucket // in order of startTime
+	buckets []bucket       // in order of startTime
+	delays  []delaySamples // indexed like buckets, and of the same capacity; nil until the first delay
 }
 
-// add stores samples that became known at now.
-func (s *series) add(now mesh.Time, added *samples) {
-	next := bucket{startTime: now, samples: *added}
-	if mergeBucket(s.buckets, now, &next) {
-		return
+// addLoss stores samples that became known at now, and returns the index of their bucket.
+func (s *series) addLoss(now mesh.Time, added *lossSamples) (index int) {
+	next := bucket{startTime: now, lossSamples: *added}
+	if index = mergeBucket(s.buckets, now, &next); index >= 0 {
+		return index
 	}
 	if len(s.buckets) == cap(s.buckets) {
 		s.compact(now)
 	}
-	s.buckets = append(s.buckets, next)
+	if s.buckets = append(s.buckets, next); s.delays != nil {
+		s.delays = append(s.delays, delaySamples{})
+	}
+	return len(s.buckets) - 1
 }
 
-// mergeBucket adds next to one of the last buckets, and reports whether any was close enough in time.
-func mergeBucket(buckets []bucket, now mesh.Time, next *bucket) bool {
-	for index := len(buckets) - 1; index >= 0; index-- {
-		existing := &buckets[index]
-		if next.startTime.Sub(existing.startTime) >= max(shortestSpan, now.Sub(next.startTime))/bucketDivisor {
-			break
-		}
-		if existing.oldestTime.Sub(next.oldestTime).Abs() <= maxBucketSpread {
-			existing.add(&next.samples)
-			return true
+// addDelays stores samples that were taken from oldestTime on, and became known at now.
+func (s *series) addDelays(now, oldestTime mesh.Time, added *delaySamples) {
+	index := s.addLoss(now, &lossSamples{oldestTime: oldestTime})
+	if s.delays == nil {
+		s.delays = make([]delaySamples, len(s.buckets), cap(s.buckets))
+	}
+	s.delays[index].addDelays(added)
+}
+
+// mergeBucket adds next to one of the last buckets and returns its index, or -1 if none was close enough in time.
+func mergeBucket(buckets []bucket, now mesh.Time, next *bucket) int {
+	maxDistance := max(shortestSpan, now.Sub(next.startTime)) / bucketDivisor
+	for index := len(buckets) - 1; index >= 0 && next.startTime.Sub(buckets[index].startTime) < maxDistance; index-- {
+		if existing := &buckets[index]; existing.oldestTime.Sub(next.oldestTime).Abs() <= maxBucketSpread {
+			existing.addLoss(&next.lossSamples)
+			return index
 		}
 	}
-	return false
+	return -1
 }
 
-// compact drops and merges old buckets, and resizes the array so that a burst does not keep its memory.
+// compact drops and merges old buckets, and resizes the arrays so that a burst does not keep its memory.
 func (s *series) compact(now mesh.Time) {
-	kept := s.buckets[:0]
-	for _, existing := range s.buckets {
-		if !existing.isExpired(now) && !mergeBucket(kept, now, &existing) {
-			kept = append(kept, existing)
+	count := 0
+	for index, existing := range s.buckets {
+		if existing.isExpired(now) {
+			continue
+		}
+		if target := mergeBucket(s.buckets[:count], now, &existing); target < 0 {
+			if s.buckets[count] = existing; s.delays != nil {
+				s.delays[count] = s.delays[index]
+			}
+			count++
+		} else if s.delays != nil {
+			s.delays[target].addDelays(&s.delays[index])
 		}
 	}
-	s.buckets = kept
-	if capacity := len(kept)*3/2 + 2; cap(kept) < len(kept)*5/4+1 || cap(kept) > capacity*5/4 {
-		s.buckets = append(make([]bucket, 0, capacity), kept...)
+	capacity := cap(s.buckets)
+	if ideal := count*3/2 + 2; capacity < count*5/4+1 || capacity > ideal*5/4 {
+		capacity = ideal
 	}
+	if s.buckets = resizeSlice(s.buckets[:count], capacity); s.delays != nil {
+		s.delays = resizeSlice(s.delays[:count], capacity)
+	}
+}
+
+func resizeSlice[T any](values []T, capacity int) []T {
+	if cap(values) == capacity {
+		return values
+	}
+	return append(make([]T, 0, capacity), values...)
 }
 
 // runs holds the samples of each span, shortest first. Each includes the shorter ones.
@@ -132,7 +184,9 @@ func (s *series) sumRuns(now mesh.Time, maxAge time.Duration) (result runs) {
 			result[span] = result[span-1]
 		}
 		if now.Sub(existing.oldestTime) < maxAge {
-			result[span].add(&existing.samples)
+			if result[span].addLoss(&existing.lossSamples); s.delays != nil {
+				result[span].addDelays(&s.delays[index])
+			}
 		}
 	}
 	for span++; span < spanCount; span++ {

@@ -28,12 +28,25 @@ type limiter struct {
 	reportedRanks wire.YieldRanks // by the latest report
 	yieldingShare yieldingShare
 
-	classes   [mesh.PriorityCount]classLimit
+	// classes is nil until the first signal, because it is the largest part of the state of a path, and few paths ever need it.
+	classes   *classLimits
 	published mesh.RateLimits
 
-	experimentID    uint8                          // of the latest report, or groupExperimentID; 0 after a verdict
-	experimentTime  mesh.Time                      // of that experiment's first signal
-	previousClasses [mesh.PriorityCount]classLimit // at experimentTime
+	experimentID   uint8     // of the latest report, or groupExperimentID; 0 after a verdict
+	experimentTime mesh.Time // of that experiment's first signal
+}
+
+// classLimits holds the limit of each priority.
+type classLimits struct {
+	current  [mesh.PriorityCount]classLimit
+	previous [mesh.PriorityCount]classLimit // at limiter.experimentTime
+}
+
+func (l *limiter) ensureClasses() *classLimits {
+	if l.classes == nil {
+		l.classes = new(classLimits)
+	}
+	return l.classes
 }
 
 // groupExperimentID stands for the signals of a path's risk groups.
@@ -44,10 +57,11 @@ func (l *limiter) joinExperiment(now mesh.Time, id uint8) {
 	if id == l.experimentID {
 		return
 	}
-	for priority := range l.classes {
-		l.classes[priority].cuts = experimentCuts{}
+	classes := l.ensureClasses()
+	for priority := range classes.current {
+		classes.current[priority].cuts = experimentCuts{}
 	}
-	l.experimentID, l.experimentTime, l.previousClasses = id, now, l.classes
+	l.experimentID, l.experimentTime, classes.previous = id, now, classes.current
 }
 
 // undoExperiment reverts the cuts of the experiment with id, if that is the current one. The next adjustLimits publishes the result.
@@ -55,9 +69,9 @@ func (l *limiter) undoExperiment(now mesh.Time, id uint8) {
 	if id != l.experimentID || id == 0 {
 		return
 	}
-	l.experimentID, l.classes, l.reported = 0, l.previousClasses, signal{}
-	for priority := range l.classes {
-		class := &l.classes[priority]
+	l.experimentID, l.classes.current, l.reported = 0, l.classes.previous, signal{}
+	for priority := range l.classes.current {
+		class := &l.classes.current[priority]
 		class.riseTime += now - l.experimentTime
 		// The rise may itself have caused a part of the queue.
 		if class.estimate > overshootFactor*class.proven.rate {
@@ -125,7 +139,7 @@ func (l *limiter) adjustLimits(
 	l.yieldingShare.update(now, elapsedTime, congestion)
 	hasChanged, yieldingShare := false, l.yieldingShare.getValue(now)
 	for priority := firstLimitedPriority; priority < mesh.PriorityCount; priority++ {
-		class, published := &l.classes[priority], float64(l.published[priority])
+		class, published := &l.ensureClasses().current[priority], float64(l.published[priority])
 		rank, gain := max(localRanks[priority], l.reportedRanks[priority]), computeGain(load, priority)
 		if rank != 0 { // The classes that yield make up for the spared ones.
 			gain = max(gain, min(1/yieldingShare, maxGain))
