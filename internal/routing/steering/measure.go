@@ -164,7 +164,8 @@ func (s *Steering) boostComparedPath(now mesh.Time, request *measurementRequest,
 	}
 	request.hasBoosted = true
 	duration := request.plan.BoostDuration
-	needsBurst := path.Comparison == estimator.ComparisonUnknown && duration == 0 && !isLossKnown(path)
+	needsBurst := path.Comparison == estimator.ComparisonUnknown && duration == 0 && !isLossKnown(path) ||
+		path == request.current && duration == 0 && isHeavyLossUncertain(path)
 	if needsBurst && (request.flowPolicy.IsCritical() || path.MeteredCount == 0) {
 		s.prober.BoostRate(now, monitor, probe.RateBurst, 0)
 	} else {

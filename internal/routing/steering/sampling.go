@@ -55,8 +55,13 @@ func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selecto
 
 // hasUncertainHeavyLoss reports whether hasHeavyLoss, and the flows need more samples to raise the lower bound of that loss.
 func (u *pathInUse) hasUncertainHeavyLoss(now mesh.Time, path *selector.PathState) bool {
-	const certainShare = 0.8
-	return path.Estimate.Lower.LossPercent < certainShare*path.Estimate.Mean.LossPercent && u.hasHeavyLoss(now, path) && !u.monitor.IsStreaming(now)
+	return isHeavyLossUncertain(path) && u.hasHeavyLoss(now, path) && !u.monitor.IsStreaming(now)
+}
+
+// isHeavyLossUncertain reports whether the loss of path may outweigh the cost of a metered path, once more samples have raised its lower bound.
+func isHeavyLossUncertain(path *selector.PathState) bool {
+	const minLossPercent, certainShare = 5, 0.8
+	return path.Estimate.Mean.LossPercent > minLossPercent && path.Estimate.Lower.LossPercent < certainShare*path.Estimate.Mean.LossPercent
 }
 
 // hasHeavyLoss reports whether flows without a loss limit may leave the path of u for the cost of its loss.
