@@ -49,6 +49,8 @@ type Hop struct {
 	Overhead int                // bytes that Seal adds to a payload
 	MTU      *pmtu.Path         // nil for a transit route
 	Marks    *marking.Validator // that of the outbound leg for a transit route
+	// PeerBootNonce identifies the remote site's process. It is 0 for a transit route.
+	PeerBootNonce uint64
 }
 
 // GetOverhead returns the bytes that encapsulation adds to a payload on path.
@@ -108,7 +110,7 @@ func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
 	}
 	if s.endToEnd != nil {
 		keys := s.endToEnd.session.keys
-		hop.MTU, hop.Marks = &s.endToEnd.state.mtu, &s.endToEnd.state.marks
+		hop.MTU, hop.Marks, hop.PeerBootNonce = &s.endToEnd.state.mtu, &s.endToEnd.state.marks, keys.PeerBootNonce
 		ok = ok && (route.PeerBootNonce == 0 || route.PeerBootNonce == keys.PeerBootNonce)
 	}
 	if ok {

@@ -9,6 +9,7 @@
 //	hold.go     one goroutine:  send the packets that waited for a placement or a query
 //	segment.go  one goroutine:  open and close the devices of the segments
 //	standby.go  one goroutine:  send the packets of a silence again
+//	repair.go   one goroutine:  send parity and requests on lossy paths, and deliver the packets that waited for a lost one
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
 //	discovery.go one goroutine: send the probes that find each path's MTU
 //	validation.go one goroutine: send the queries that validate each path's DSCPs and ECN
@@ -88,6 +89,7 @@ type Forwarder struct {
 	strays       strayQueue
 	copies       copyStates
 	standbys     standbyState
+	repairs      repairState
 	counters     counters
 	settings     liveSettings
 	kernelDrops  kernelDrops
@@ -122,6 +124,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.standbys.signal = make(chan struct{}, 1)
 	f.held.initialize()
+	f.repairs.initialize()
 	f.segments.initialize()
 	f.refusals.totalLimiter, f.events.queued = rate.NewLimiter(totalErrorRate, totalErrorRate), make(chan flow.Event, maxQueuedEventCount)
 	f.config.Store(options.Config)
@@ -135,7 +138,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	for _, queue := range options.Device.Queues() {
 		f.startReader(func() { f.runEgress(&f.defaultLAN, queue) })
 	}
-	for _, run := range []func(context.Context){f.runRelease, f.runResends, f.runPadding, f.runDiscovery, f.runValidation, f.runSegments} {
+	for _, run := range []func(context.Context){f.runRelease, f.runResends, f.runRepair, f.runPadding, f.runDiscovery, f.runValidation, f.runSegments} {
 		f.workers.Go(func() { run(ctx) })
 	}
 	return f, ctx

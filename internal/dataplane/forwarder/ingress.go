@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/repair"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/clock"
@@ -51,6 +52,8 @@ type ingress struct {
 
 	stream     streamRun
 	lastSender packetSender // has passed checkAddresses
+	// repairStream is that of the latest packet of a repair stream. releasedStream is set while that delivers another packet than the opener's.
+	repairStream, releasedStream *inboundStream
 }
 
 // packetSender is what decides whether a packet's addresses are valid.
@@ -60,14 +63,18 @@ type packetSender struct {
 	routes *rib.Table
 }
 
-func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
+func (f *Forwarder) newIngress(uplink mesh.UplinkIndex) (_ *ingress, freeBuffers func()) {
 	buffers, freeBuffers := newDeviceBuffers(udp.MaxSegmentCount)
-	defer freeBuffers()
-	worker := &ingress{
+	return &ingress{
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
 		transit: packetRun{output: f.newTransmitter(&f.counters.relayed)}, answers: f.newTransmitter(nil),
 		batch: deviceBatch{buffers: buffers},
-	}
+	}, freeBuffers
+}
+
+func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
+	worker, freeBuffers := f.newIngress(uplink)
+	defer freeBuffers()
 	arrivals, err := newArrivalClock()
 	if err != nil {
 		f.options.Logger.Warn("data packets are not delay samples", "uplink_index", uplink, "error", err)
@@ -98,10 +105,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 			}
 		}
 		f.uplinks[uplink].receivedSize.Add(int64(wireSize))
-		worker.flushPackets()
-		worker.endStream()
-		worker.transit.flush()
-		worker.answers.flush()
+		worker.finishBatch()
 		if lostCount := worker.reassembler.expirePackets(worker.now); lostCount > 0 {
 			f.countDrops(DropIncomplete, lostCount)
 		}
@@ -110,6 +114,13 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		}
 		yielder.countWork(clock.Read().Sub(worker.now))
 	}
+}
+
+func (w *ingress) finishBatch() {
+	w.flushPackets()
+	w.endStream()
+	w.transit.flush()
+	w.answers.flush()
 }
 
 func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
@@ -122,6 +133,8 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 		w.countDrop(DropUnauthenticated)
 	case route.IsTransit():
 		w.relayPayload(route, payload)
+	case route.IsProbe && repair.IsRequest(payload[deviceOffset:]):
+		w.handleRepairRequest(route.Path, payload[deviceOffset:])
 	case route.IsProbe:
 		w.handleProbe(w.now, route, payload[deviceOffset:])
 		w.handleRateProbe(arrivalTime, route, payload[deviceOffset:])
@@ -139,7 +152,7 @@ func (w *ingress) receiveData(path mesh.Path, buffer []byte) {
 	if w.isFragment {
 		w.receiveFragment(path, buffer)
 	} else if !hasKind(buffer[deviceOffset:], kindPadding) {
-		w.receivePacket(path, buffer)
+		w.receivePayload(path, buffer)
 	}
 	if path.IsRelayed() {
 		w.opener.RecordLegDSCP(w.now)
@@ -157,8 +170,22 @@ func (w *ingress) receiveFragment(path mesh.Path, buffer []byte) {
 	if !ok {
 		w.countDrop(DropMalformed)
 	} else if packet != nil {
-		w.receivePacket(path, append(buffer[:deviceOffset], packet...))
+		w.receivePayload(path, append(buffer[:deviceOffset], packet...))
 	}
+}
+
+// receivePayload takes a device buffer that holds a complete payload.
+func (w *ingress) receivePayload(path mesh.Path, buffer []byte) {
+	if repair.IsStreamPayload(buffer[deviceOffset:]) {
+		w.receiveStreamPacket(path, buffer)
+	} else {
+		w.receivePacket(path, buffer)
+	}
+}
+
+// countCopyBytes meters a copy or a repair packet with a payload of size that arrived on path.
+func (w *ingress) countCopyBytes(path mesh.Path, size int) {
+	w.uplinks[w.uplink].copyBytes.Add(int64(size + datapath.GetOverhead(path) + w.headersSize))
 }
 
 // receivePacket takes a device buffer that holds an IP packet with its flow header.
@@ -173,7 +200,7 @@ func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
 		return
 	}
 	if w.flowHeader.Role != wire.RoleOriginal {
-		w.uplinks[w.uplink].copyBytes.Add(int64(len(buffer) - deviceOffset + datapath.GetOverhead(path) + w.headersSize))
+		w.countCopyBytes(path, len(buffer)-deviceOffset)
 	}
 	output := w.findLAN(w.flowHeader.Segment)
 	if output == nil {
@@ -197,15 +224,16 @@ func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 // acceptPacket reports whether packet, which has w.header and w.flowHeader, must be delivered.
 func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 	header, flowHeader := &w.header, &w.flowHeader
+	duplicates, ecnMonitor := w.getSenderState()
 	if !w.isFragment {
-		outer := w.opener.ECNMonitor().ValidateField(w.now, ippacket.ReadTrafficClass(packet).ECN(), w.outerClass.ECN())
+		outer := ecnMonitor.ValidateField(w.now, ippacket.ReadTrafficClass(packet).ECN(), w.outerClass.ECN())
 		ippacket.DecapsulateECN(packet, outer)
 	}
 	routes := w.getRoutes(flowHeader.Segment)
 	if !w.checkAddresses(packetSender{getAddressPair(header), path.Site, routes}) {
 		return false
 	}
-	isFirst := !flowHeader.HasSequence || w.opener.DuplicateFilter().AcceptSequence(duplicate.Sequence(flowHeader.Sequence))
+	isFirst := !flowHeader.HasSequence || duplicates.AcceptSequence(duplicate.Sequence(flowHeader.Sequence))
 	if flowHeader.HasSequence {
 		w.recordNumberedPacket(w.coreTime, header, flowHeader, isFirst, len(packet))
 	}

@@ -29,7 +29,7 @@ const (
 	kindAnswer
 	kindRateProbe
 	kindRateAnswer
-	_ // 6 and 7, and 10 to 14, belong to the PeerAdapter.
+	_ // 6 and 7, and 10 to 14, belong to the PeerAdapter, and 16 to 20 to package repair.
 	_
 	kindMarkQuery
 	kindMarkAnswer

@@ -104,6 +104,9 @@ func (r *packetRun) addPacket(route datapath.Route, state *flowState, buffer []b
 	added.label.Route, added.label.HostID, added.label.FlowID = route, state.hostID, state.flowID
 	added.label.TrafficClass, added.label.HeaderSize = ippacket.ReadTrafficClass(packet), uint8(len(header))
 	isAdapted := !wire.HasFlowHeader(header)
+	if !isAdapted && !route.IsCopy && !state.route.Paths.Second.IsActive() {
+		added.label.RepairPolicyID = uint32(state.policy)
+	}
 	if len(header) <= headroom && !isAdapted {
 		added.payload = buffer[headroom-len(header):]
 		copy(added.payload, header)

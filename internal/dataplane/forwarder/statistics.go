@@ -44,6 +44,7 @@ func (c DropCause) String() string { return dropCauseNames[c] }
 type Statistics struct {
 	Sent, Received, Relayed Traffic // Sent and Received count a duplicated packet once
 	Copies                  mesh.CopyCounters
+	Repair                  mesh.RepairCounters
 	Drops                   [dropCauseCount]uint64 // by DropCause
 	FlowCount               int                    // currently tracked
 	ShaperRates             map[string]units.Rate  // current, by uplink name
@@ -93,7 +94,7 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	c := &f.counters
 	statistics := Statistics{
 		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
-		Copies: f.ReadTotalCopies(), FlowCount: f.countConnections(), ShaperRates: make(map[string]units.Rate),
+		Copies: f.ReadTotalCopies(), Repair: f.repairs.counters.Read(), FlowCount: f.countConnections(), ShaperRates: make(map[string]units.Rate),
 	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()

@@ -9,6 +9,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/repair"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
@@ -29,6 +30,9 @@ type transmitter struct {
 	fragmentID uint32
 	scratch    []byte // for a fragment or padding
 
+	repairStream *outboundStream // of the latest wrapPayload
+	repairBuffer []byte
+
 	// The current route, which is zero if there is none.
 	route           datapath.Route
 	routeTime       mesh.Time
@@ -37,6 +41,7 @@ type transmitter struct {
 	maxDatagramSize int
 	maxMessageSize  int
 	dscps           *dscpTable
+	repairPlan      *mesh.RepairPlan
 	hasRoom         bool // the interface's queue had room, and no message was sent since
 
 	// The current message.
@@ -75,6 +80,9 @@ func (t *transmitter) checkRoom() bool {
 
 // getWireSize returns the bytes that a payload occupies on the uplink of the current route.
 func (t *transmitter) getWireSize(payloadSize int) int {
+	if t.repairPlan != nil && !t.route.IsCopy {
+		payloadSize += repair.Overhead
+	}
 	overhead := t.hop.Overhead + mesh.GetHeadersSize(t.hop.Endpoint) + ethernetHeaderSize
 	if payloadSize+t.hop.Overhead <= t.maxDatagramSize {
 		return payloadSize + overhead
@@ -85,7 +93,11 @@ func (t *transmitter) getWireSize(payloadSize int) int {
 
 // sendLabeled is sendPayload for a local or transit packet, which it counts.
 func (t *transmitter) sendLabeled(label *scheduler.Label, payload []byte) {
-	if t.sendPayload(label.Route, label.TrafficClass, payload) {
+	wrapped := payload
+	if t.selectRoute(label.Route) && t.repairPlan != nil {
+		wrapped = t.wrapPayload(label, payload)
+	}
+	if t.sendPayload(label.Route, label.TrafficClass, wrapped) {
 		t.queued.addPacket(payload[label.HeaderSize:])
 	} else {
 		t.countUnusableRoute()
@@ -149,6 +161,7 @@ func (t *transmitter) selectRoute(route datapath.Route) bool {
 	}
 	t.hop, t.writer, t.dscps = hop, &t.writers[hop.Uplink], t.forwarder.uplinks[hop.Uplink].dscps.Load()
 	t.writer.setPort(port)
+	t.repairPlan = t.forwarder.repairs.findPlan(route.Path)
 	t.maxMessageSize, t.maxDatagramSize = port.queue.getMaxMessageSize(), udp.MaxSegmentedSize
 	if t.isLimitedByMTU() {
 		t.maxDatagramSize = hop.MTU.GetSize(t.routeTime)

@@ -1,5 +1,3 @@
-// Package repair holds what a forwarder needs to repair the loss of a suspect path: the standbys that
-// the routing core has set (standbys.go), and the packets that were sent just before (history.go). It does no I/O.
 package repair
 
 import (
