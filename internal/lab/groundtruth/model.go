@@ -45,6 +45,7 @@ type Model struct {
 	elasticBackoffs map[underlay.LinkID]*timeline[float64]
 	throttles       map[history.TrafficClass]*timeline[history.Withheld]
 	standbyPeriods  map[history.FlowID][]StandbyPeriod
+	repairPeriods   map[history.FlowID][]RepairPeriod
 
 	// These are set only by WithDisturbances.
 	undisturbed          *Model
@@ -84,7 +85,7 @@ func NewModel(h *history.History) (*Model, error) {
 	m.expeditedLinks = buildExpeditedTimelines(h.Links, m.HealthyNetwork)
 	m.elasticBackoffs = buildElasticBackoffs(h.Links)
 	m.throttles = buildThrottles(h.Throttles)
-	m.standbyPeriods = buildStandbyPeriods(h)
+	m.standbyPeriods, m.repairPeriods = buildStandbyPeriods(h), buildRepairPeriods(h)
 	m.buildActivations()
 	m.buildNetworks()
 	m.buildRebinds()

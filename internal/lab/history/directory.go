@@ -29,6 +29,7 @@ type runFile struct {
 	HasDisturbances bool    `json:"has_disturbances,omitempty"`
 	HasScheduler    bool    `json:"has_scheduler,omitempty"`
 	HasStandbys     bool    `json:"has_standbys,omitempty"`
+	HasRepairs      bool    `json:"has_repairs,omitempty"`
 	Run
 }
 
@@ -61,6 +62,9 @@ func (h *History) listRecordFiles(run runFile) []recordFile {
 	}
 	if run.HasStandbys {
 		files = append(files, newSiteFile(h, "standbys", func(site *Site) *[]StandbyChange { return &site.StandbyChanges }))
+	}
+	if run.HasRepairs {
+		files = append(files, newSiteFile(h, "repairs", func(site *Site) *[]RepairChange { return &site.RepairChanges }))
 	}
 	if run.HasScheduler {
 		files = append(files, newSiteFile(h, "scheduler", func(site *Site) *[]SchedulerSample { return &site.Scheduler }))
@@ -133,6 +137,7 @@ func (h *History) Write(directory string) error {
 		HasThrottles: len(h.Throttles) > 0, HasDisturbances: len(h.Disturbances) > 0,
 		HasScheduler: slices.ContainsFunc(h.Sites, func(site Site) bool { return len(site.Scheduler) > 0 }),
 		HasStandbys:  slices.ContainsFunc(h.Sites, func(site Site) bool { return len(site.StandbyChanges) > 0 }),
+		HasRepairs:   slices.ContainsFunc(h.Sites, func(site Site) bool { return len(site.RepairChanges) > 0 }),
 	}
 	files := h.listRecordFiles(run)
 	errs := parallel.Map(files, func(file recordFile) error { return file.write(getRecordPath(directory, file.name)) })

@@ -14,6 +14,7 @@ type Site struct {
 	Flows          []Flow // the flows that the site's client opened, in order of Number
 	FlowEvents     []FlowEvent
 	StandbyChanges []StandbyChange
+	RepairChanges  []RepairChange
 	Versions       []AppliedVersion
 	Edits          []Edit // in order of ReplyTime
 	Configs        []ConfigSample

@@ -104,6 +104,9 @@ func (v validator) validateSite(id mesh.SiteID) error {
 		validateRecords("standby change", site.StandbyChanges, func(change *StandbyChange) (time.Duration, error) {
 			return change.Time, v.validateStandbyChange(id, change)
 		}),
+		validateRecords("repair change", site.RepairChanges, func(change *RepairChange) (time.Duration, error) {
+			return change.Time, v.validateRepairChange(id, change)
+		}),
 		validateRecords("edit", site.Edits, func(edit *Edit) (time.Duration, error) { return edit.ReplyTime, v.validateEdit(edit) }),
 		validateRecords("process change", site.ProcessChanges, func(change *ProcessChange) (time.Duration, error) {
 			return change.Time, validateChoice("state", change.State, ProcessRunning, ProcessPaused, ProcessStopped)

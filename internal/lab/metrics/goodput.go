@@ -85,6 +85,7 @@ func (a *analysis) measureVolume(flow *evaluatedFlow) dataVolume {
 			sourceState, period := a.GetProcessState(flow.Source, remainder.Start)
 			if sourceState == history.ProcessRunning {
 				volume.add(a.measureRouteVolume(flow, flow.getRoute(state), remainder.Intersect(period)))
+				volume.add(a.measureRepairVolume(flow, flow.getRoute(state), remainder.Intersect(period)))
 			}
 			remainder.Start = period.End
 		}

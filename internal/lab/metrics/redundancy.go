@@ -7,12 +7,12 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 )
 
-// Redundancy is what the copies on second paths and standbys cost and gained.
+// Redundancy is what the copies on second paths and standbys, parity and retransmissions cost and gained.
 type Redundancy struct {
-	OverheadPercent float64 `json:"overhead_percent"` // the bytes of second copies over all other data bytes sent
+	OverheadPercent float64 `json:"overhead_percent"` // their bytes over all other data bytes sent
 	CopyGB          float64 `json:"copy_gb"`
 	MeteredCopyGB   float64 `json:"metered_copy_gb"` // a part of Metrics.MeteredDataGB
-	// SavedPacketCount is the expected number of packets that their first path lost and their second path delivered.
+	// SavedPacketCount is the expected number of packets that their first path lost and a copy or repair delivered.
 	SavedPacketCount int64 `json:"saved_packet_count"`
 	// MeteredGBPerMonth is the control traffic, probes included, plus the copies of the mean metered uplink.
 	MeteredGBPerMonth float64 `json:"metered_gb_per_month"`

@@ -20,6 +20,7 @@ func (n *node) createDataPlane() {
 		Random:        sim.scenario.NewRandom("data packets", int(n.site.ID)),
 		SendSchedule:  func(schedule datamodel.Schedule) { sim.getNode(schedule.Path.Site).dataPlane.ReceiveSchedule(schedule) },
 		OnLimitChange: n.addLimitChange, OnStandbyLoad: n.addFlowLoad, OnStandbyChange: n.recorder.RecordStandbyChange,
+		OnRepairChange: n.recorder.RecordRepairChange,
 	}, n.clockOffset)
 }
 
@@ -42,7 +43,7 @@ func (n *node) addLimitChange(change shaping.LimitChange) {
 	}
 }
 
-// modelledForwarder implements mesh.DataPlane, mesh.RateMeter and mesh.StandbyCopier at the node's current time.
+// modelledForwarder implements mesh.DataPlane, mesh.RateMeter, mesh.StandbyCopier and mesh.LossRepairer at the node's current time.
 type modelledForwarder struct{ node *node }
 
 // ReadCounters implements mesh.DataPlane.
@@ -60,6 +61,11 @@ func (f modelledForwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits)
 func (f modelledForwarder) SetStandbys(path mesh.Path, standbys []mesh.Standby) {
 	n := f.node
 	n.worker.paddingBytes = append(n.worker.paddingBytes, n.dataPlane.SetStandbys(n.now, n.convertTime(n.now), path, standbys)...)
+}
+
+// SetRepairPlan implements mesh.LossRepairer.
+func (f modelledForwarder) SetRepairPlan(path mesh.Path, plan *mesh.RepairPlan) {
+	f.node.dataPlane.SetRepairPlan(f.node.now, path, plan)
 }
 
 // ReadSentBytes implements mesh.RateMeter.

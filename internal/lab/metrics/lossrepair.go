@@ -1,0 +1,130 @@
+package metrics
+
+import (
+	"iter"
+	"math"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/traffic"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+)
+
+// routeRepair is the parity and the retransmissions of the forward and the return direction of a flow.
+type routeRepair [2]underlay.RepairedFlow
+
+func (r *routeRepair) isZero() bool { return r[0].Method.IsZero() && r[1].Method.IsZero() }
+
+// evaluate returns the results of both directions on a route with quality.
+func (r *routeRepair) evaluate(quality underlay.Quality) [2]underlay.RepairResult {
+	return [2]underlay.RepairResult{r[0].Evaluate(quality), r[1].Evaluate(underlay.Quality{Forward: quality.Reverse, Reverse: quality.Forward})}
+}
+
+// classifyQuality is the function of that name for the packets that arrive within the latency limit. Repair revives no dead path.
+func (r *routeRepair) classifyQuality(sla policy.SLA, quality underlay.Quality) Cause {
+	if r.isZero() || !groundtruth.Delivers(quality) {
+		return classifyQuality(sla, quality)
+	}
+	results := r.evaluate(quality)
+	return classifyQuality(sla, underlay.Quality{Forward: results[0].Quality, Reverse: results[1].Quality})
+}
+
+func (a *analysis) listRepairPeriods(flow *history.FlowLog) (periods []groundtruth.RepairPeriod) {
+	for attempt := range flow.Attempts() {
+		periods = append(periods, a.ListRepairPeriods(history.FlowID{Source: attempt.Source, Number: attempt.Number})...)
+	}
+	return periods
+}
+
+// splitByRepair yields consecutive parts of interval, each with the repair that flow has on route. The repair of a direction
+// counts only while both directions take its path, and while that direction has no copies, which are judged by themselves.
+func (a *analysis) splitByRepair(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) iter.Seq2[history.Interval, *routeRepair] {
+	return func(yield func(history.Interval, *routeRepair) bool) {
+		for !interval.IsEmpty() {
+			part, repair := interval, routeRepair{}
+			for _, period := range flow.repairPeriods {
+				direction, copyPath := 0, route.ForwardCopy
+				if period.IsReturn {
+					direction, copyPath = 1, route.ReturnCopy
+				}
+				switch {
+				case period.Path != route.Forward || period.Path != route.Return || copyPath.Site != 0 || period.End <= part.Start:
+				case period.Start > part.Start:
+					part.End = min(part.End, period.Start)
+				default:
+					part.End = min(part.End, period.End)
+					repair[direction] = a.describeRepair(flow, period, &part)
+				}
+			}
+			if !yield(part, &repair) {
+				return
+			}
+			interval.Start = part.End
+		}
+	}
+}
+
+// describeRepair returns the repair of period at the start of part, which it shortens to the time for which that holds.
+func (a *analysis) describeRepair(flow *evaluatedFlow, period groundtruth.RepairPeriod, part *history.Interval) underlay.RepairedFlow {
+	flowPolicy, policyEnd := a.GetPolicy(flow.Policy, part.Start)
+	bursts, reverseBursts, burstsEnd := a.MeasureBursts(flow.Source, period.Path, part.Start)
+	if part.End = min(part.End, policyEnd, burstsEnd); period.IsReturn {
+		bursts, reverseBursts = reverseBursts, bursts
+	}
+	return underlay.RepairedFlow{
+		Method: period.Method, RetryInterval: period.RetryInterval, Bursts: bursts, ReverseBursts: reverseBursts,
+		PacketInterval: traffic.GetSteadyInterval(flow.Rate, flow.Elastic, flow.pattern), PacketSize: traffic.GetPacketSize(flow.Rate, flow.Elastic),
+		LatencyLimit: flowPolicy.SLA.Latency, HasJitterLimit: flowPolicy.SLA.Jitter != policy.NoDurationLimit,
+	}
+}
+
+// traceCauses divides interval into the spans in which flow breaks sla on route for one cause, or for none.
+func (a *analysis) traceCauses(flow *evaluatedFlow, route groundtruth.Route, sla policy.SLA, interval history.Interval) []groundtruth.Span[Cause] {
+	if len(flow.repairPeriods) == 0 {
+		return groundtruth.Trace(a.Model, route, interval, func(quality underlay.Quality) Cause { return classifyQuality(sla, quality) })
+	}
+	var spans []groundtruth.Span[Cause]
+	for part, repair := range a.splitByRepair(flow, route, interval) {
+		for _, span := range groundtruth.Trace(a.Model, route, part, func(quality underlay.Quality) Cause { return repair.classifyQuality(sla, quality) }) {
+			if last := len(spans) - 1; last >= 0 && spans[last].Class == span.Class {
+				spans[last].End = span.End
+			} else {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
+
+// measureRepairVolume returns what repair sent and restored for flow on route during interval.
+func (a *analysis) measureRepairVolume(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) (volume dataVolume) {
+	if len(flow.repairPeriods) == 0 {
+		return volume
+	}
+	hasCopies := route.HasCopies() // The repair beside a standby's copies is only load.
+	route = route.WithoutCopies()
+	getDeliveries := func(quality underlay.Quality) [2]float64 {
+		return [2]float64{math.Round(quality.Forward.MeanDelivery * deliverySteps), math.Round(quality.Reverse.MeanDelivery * deliverySteps)}
+	}
+	meteredCount := float64(a.countMeteredUplinks(flow.Source, route.Forward))
+	for part, repair := range a.splitByRepair(flow, route, interval) {
+		if repair.isZero() {
+			continue
+		}
+		for _, span := range groundtruth.Trace(a.Model, route, part, getDeliveries) {
+			for direction, result := range repair.evaluate(a.MeasureRoute(route, span.Start)) {
+				original := a.measureDirections(flow, route, span.Interval, [2]bool{direction == 0, direction == 1})
+				added, restored := original.sent*result.Overhead, 0.0
+				if !repair[direction].Method.IsZero() && !hasCopies {
+					restored = max(original.sent*result.Quality.MeanDelivery-original.delivered, 0)
+				}
+				volume.add(dataVolume{
+					delivered: restored, copies: added, metered: added * meteredCount, meteredCopies: added * meteredCount,
+					savedPacketCount: restored / float64(traffic.GetPacketSize(flow.Rate, flow.Elastic)),
+				})
+			}
+		}
+	}
+	return volume
+}
