@@ -30,7 +30,7 @@ func addSettingsFlags(command *cobra.Command) *settingsFlags {
 	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", 0,
 		"the `interval` at which gateways probe idle tunnels (default 2.4s with a data plane, 1s without)")
 	command.Flags().Var(&flags.disabledFeatures, "disable",
-		"the `features` to switch off, separated by commas: grants, rate-control, redundancy, standby")
+		"the `features` to switch off, separated by commas: grants, rate-control, redundancy, repair, standby")
 	command.PreRunE = func(*cobra.Command, []string) error { return flags.checkRanges() }
 	return flags
 }

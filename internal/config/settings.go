@@ -32,6 +32,7 @@ type Settings struct {
 	IdleProbeInterval   *units.Duration   `json:"idle_probe_interval,omitempty" level:"5"`
 	Grants              *bool             `json:"grants,omitempty" level:"5"`
 	Standby             *bool             `json:"standby,omitempty" level:"5"`
+	Repair              *bool             `json:"repair,omitempty" level:"5"`
 	RateControl         *bool             `json:"rate_control,omitempty" level:"5"`
 	Redundancy          *bool             `json:"redundancy,omitempty" level:"5"`
 	MeteredCopiesPerDay *units.Size       `json:"metered_copies_per_day,omitempty" level:"5"`

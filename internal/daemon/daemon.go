@@ -225,6 +225,7 @@ func (d *daemon) createGateway() (err error) {
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy, DisableGrants: d.settings.DisableGrants,
 		DisableStandby:         d.settings.DisableStandby,
+		DisableRepair:          d.settings.DisableRepair,
 		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),
 		Storage: d.storage, Executor: executor, Logger: d.logger, GroupMemory: d.groupMemory, HasLostState: !d.groupMemory.IsRestored(),
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,

@@ -75,7 +75,7 @@ func (d *daemon) followSettings(reloadSignals <-chan os.Signal) error {
 		g.SetTuning(now, gateway.Tuning{
 			TickInterval: next.TickInterval, IdleProbeInterval: next.IdleProbeInterval, MeteredCopyBytesPerDay: next.MeteredCopyBytesPerDay,
 			DisableRateControl: next.DisableRateControl, DisableGrants: next.DisableGrants, DisableRedundancy: next.DisableRedundancy,
-			DisableStandby: next.DisableStandby,
+			DisableStandby: next.DisableStandby, DisableRepair: next.DisableRepair,
 		})
 	})
 	l.config.Store(d.gateway.Config())

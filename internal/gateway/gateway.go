@@ -54,6 +54,8 @@ type Options struct {
 	DisableGrants bool
 	// DisableStandby sends no copies on suspicion. The baseline strategies never do.
 	DisableStandby bool
+	// DisableRepair neither sends nor grants parity and retransmissions. The baseline strategies never do.
+	DisableRepair bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
 	// MeteredCopyBytesPerDay caps the copies and control packets on each metered uplink.
@@ -101,6 +103,7 @@ type Gateway struct {
 	acceptsCopies bool               // the data plane does
 	rateLimiter   mesh.RateLimiter   // the data plane, if it is one
 	standbyCopier mesh.StandbyCopier // likewise
+	lossRepairer  mesh.LossRepairer  // likewise
 	isCatchingUp  bool               // so the active policies may permit a standby that newer ones forbid (P2)
 
 	withdrawnServices []mesh.ServiceID
@@ -301,6 +304,8 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
 	g.attachRateLimiter(dataPlane)
 	g.standbyCopier, _ = dataPlane.(mesh.StandbyCopier)
 	g.applyStandby()
+	g.lossRepairer, _ = dataPlane.(mesh.LossRepairer)
+	g.applyRepair()
 	g.copyMeter, _ = dataPlane.(mesh.CopyMeter)
 }
 

@@ -11,14 +11,15 @@ import (
 
 // Tuning is the part of Options that may change while the gateway runs. Its fields are described there.
 type Tuning struct {
-	TickInterval, IdleProbeInterval                                      time.Duration
-	DisableRateControl, DisableGrants, DisableRedundancy, DisableStandby bool
-	MeteredCopyBytesPerDay                                               int64
+	TickInterval, IdleProbeInterval                                                     time.Duration
+	DisableRateControl, DisableGrants, DisableRedundancy, DisableStandby, DisableRepair bool
+	MeteredCopyBytesPerDay                                                              int64
 }
 
 func (o *Options) getTuning() Tuning {
 	return Tuning{
-		o.TickInterval, o.IdleProbeInterval, o.DisableRateControl, o.DisableGrants, o.DisableRedundancy, o.DisableStandby, o.MeteredCopyBytesPerDay,
+		o.TickInterval, o.IdleProbeInterval, o.DisableRateControl, o.DisableGrants, o.DisableRedundancy, o.DisableStandby, o.DisableRepair,
+		o.MeteredCopyBytesPerDay,
 	}
 }
 
@@ -27,7 +28,7 @@ func (t Tuning) resolve(strategy selector.Strategy) Tuning {
 	t.TickInterval = cmp.Or(t.TickInterval, DefaultTickInterval)
 	t.MeteredCopyBytesPerDay = cmp.Or(t.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay)
 	if strategy != selector.StrategyDefault {
-		t.DisableRateControl, t.DisableGrants, t.DisableRedundancy, t.DisableStandby = true, true, true, true
+		t.DisableRateControl, t.DisableGrants, t.DisableRedundancy, t.DisableStandby, t.DisableRepair = true, true, true, true, true
 	}
 	return t
 }
@@ -49,6 +50,9 @@ func (g *Gateway) SetTuning(now mesh.Time, next Tuning) {
 	}
 	if g.tuning.DisableStandby != previous.DisableStandby {
 		g.applyStandby()
+	}
+	if g.tuning.DisableRepair != previous.DisableRepair {
+		g.applyRepair()
 	}
 	if g.tuning.DisableGrants != previous.DisableGrants || g.tickInterval != previous.TickInterval {
 		g.steering.SetGrantHolder(g.newGrantHolder())

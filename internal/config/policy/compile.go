@@ -32,6 +32,10 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 	if err != nil {
 		return nil, err
 	}
+	repair, err := spec.resolveRepair()
+	if err != nil {
+		return nil, err
+	}
 	transports := AllTransports
 	if spec.Transports != nil {
 		transports = NewTransportSet(spec.Transports...)
@@ -53,6 +57,7 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 		AllowShed:   yamlfile.GetOrDefault(spec.AllowShed, false),
 		Prefer:      spec.Prefer,
 		Redundancy:  redundancy,
+		Repair:      repair,
 		Labels:      spec.Labels,
 		spec:        spec,
 		sites:       newNameSet(spec.Sites),

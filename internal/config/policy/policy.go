@@ -39,6 +39,7 @@ type Policy struct {
 	AllowRelay  bool
 	AllowShed   bool
 	Redundancy  Redundancy
+	Repair      Repair
 	Labels      map[string]string
 
 	spec           Spec

@@ -23,6 +23,7 @@ type Spec struct {
 	AllowRelay          *bool             `json:"allow_relay,omitempty"`
 	AllowShed           *bool             `json:"allow_shed,omitempty"`
 	Redundancy          *Redundancy       `json:"redundancy,omitempty" level:"3"`
+	Repair              Repair            `json:"repair,omitempty" level:"5"`
 	BreakoutTargets     []netip.Addr      `json:"breakout_targets,omitempty" level:"5"`
 	AllowSharedServices bool              `json:"allow_shared_services,omitempty" level:"5"`
 	Labels              map[string]string `json:"labels,omitempty"`

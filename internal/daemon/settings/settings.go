@@ -41,6 +41,7 @@ type Settings struct {
 	DisableGrants      bool
 	DisableRateControl bool
 	DisableStandby     bool
+	DisableRepair      bool
 	DisableRedundancy  bool
 	LogLevel           slog.Level
 	LogJSON            bool

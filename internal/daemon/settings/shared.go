@@ -32,6 +32,7 @@ var defaultFields = []fields.Field{
 	{Path: "log_level", Value: "info"}, {Path: "log_format", Value: "text"}, {Path: "http_listen", Value: defaultHTTPListen},
 	{Path: "tick_interval", Value: gateway.DefaultTickInterval.String()}, {Path: "idle_probe_interval", Value: "automatic"},
 	{Path: "grants", Value: "true"}, {Path: "rate_control", Value: "true"}, {Path: "redundancy", Value: "true"}, {Path: "standby", Value: "true"},
+	{Path: "repair", Value: "true"},
 	{Path: "metered_copies_per_day", Value: units.Size(gateway.DefaultMeteredCopyBytesPerDay).String()}, {Path: "routes.import_table", Value: "none"},
 	{Path: "routes.export_table", Value: "none"},
 	{Path: "forwarder.mtu", Value: strconv.Itoa(forwarder.DefaultMTU)}, {Path: "forwarder.dscp", Value: "none"},
@@ -143,6 +144,7 @@ func (s *Settings) assignShared(stated config.Settings) error {
 	assignNegation(&s.DisableGrants, stated.Grants)
 	assignNegation(&s.DisableRateControl, stated.RateControl)
 	assignNegation(&s.DisableStandby, stated.Standby)
+	assignNegation(&s.DisableRepair, stated.Repair)
 	assignNegation(&s.DisableRedundancy, stated.Redundancy)
 	if stated.MeteredCopiesPerDay != nil {
 		s.MeteredCopyBytesPerDay = cmp.Or(int64(*stated.MeteredCopiesPerDay), -1)

@@ -60,6 +60,8 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 		d.standbys.HandleProbe(path)
 	case messageType == wire.MessageStandbyNotice:
 		d.standbys.HandleNotice(now, arrivalTime, path, message)
+	case messageType == wire.MessageRepairGrant:
+		d.repairs.HandleGrant(now, arrivalTime, path, message)
 	case messageType == wire.MessageGrantRequest:
 		if d.issuesGrants {
 			d.grants.HandleRequest(now, arrivalTime, path, message)
@@ -120,6 +122,7 @@ func (d *dispatcher) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 		d.set.options.Core.HandlePeerRestart(now, site)
 	})
 	d.rates.HandlePeerRestart(site)
+	d.repairs.HandlePeerRestart(site)
 }
 
 // RequestEarlyMessages also covers the relayed paths, on which the new process initiates only after a handshake with their relay.

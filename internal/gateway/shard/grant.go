@@ -13,6 +13,7 @@ func (s *Set) issuesGrants() bool {
 
 func (s *Shard) handleDataSample(now mesh.Time, path mesh.Path, sample mesh.DataSample) {
 	s.rates.HandleDataSample(now, path, sample)
+	s.repairs.HandleDataSample(now, path, &sample)
 	if s.issuesGrants {
 		s.queues.AddSample(now, path, &sample)
 	}

@@ -198,6 +198,7 @@ func (s *Set) SetConfig(now mesh.Time, next *config.Config, formerEndpoints tran
 		shard.probes.SetConfig(now, next)
 		shard.rates.SetConfig(next)
 		shard.standbys.SetConfig(now, next)
+		shard.repairs.SetConfig(now, next)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
+	"pathmesh.example/pathmesh/internal/routing/repair"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/routing/standby"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -57,6 +58,7 @@ type Shard struct {
 	estimator *estimator.Estimator
 	rates     *ratecontrol.Controller
 	standbys  *standby.Controller
+	repairs   *repair.Controller
 	loads     loadCache
 
 	grants       *grant.Issuer
@@ -104,7 +106,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 		OnSaturation: s.probes.RecordSaturation,
 	})
 	s.grants, s.queues = grant.NewIssuer(set.ramp, index, s.transport), grant.NewQueueMeter()
-	s.standbys = s.newStandbyController()
+	s.standbys, s.repairs = s.newStandbyController(), s.newRepairController()
 	return s, nil
 }
 
@@ -167,6 +169,7 @@ func (s *Shard) advanceProbes(now mesh.Time) (hasTicked bool) {
 		s.shareEstimates(now)
 		s.tickGrants(now)
 		s.tickStandbys(now)
+		s.repairs.Tick(now)
 	}
 	s.probes.Advance(now)
 	if s.standbys.Advance(now) {

@@ -16,11 +16,13 @@ const (
 	FeatureGrants Feature = "grants"
 	// FeatureRedundancy is copies on a second path.
 	FeatureRedundancy Feature = "redundancy"
+	// FeatureRepair is parity and retransmission on a lossy path.
+	FeatureRepair Feature = "repair"
 	// FeatureStandby is copies on a standby while a path is suspect.
 	FeatureStandby Feature = "standby"
 )
 
-var knownFeatures = []Feature{FeatureGrants, FeatureRateControl, FeatureRedundancy, FeatureStandby}
+var knownFeatures = []Feature{FeatureGrants, FeatureRateControl, FeatureRedundancy, FeatureRepair, FeatureStandby}
 
 // Features is a sorted set of features. A pointer to it is a command-line flag.
 type Features []Feature

@@ -41,6 +41,7 @@ type settingsFile struct {
 	Redundancy        *bool             `json:"redundancy,omitzero"`
 	Grants            *bool             `json:"grants,omitzero"`
 	Standby           *bool             `json:"standby,omitzero"`
+	Repair            *bool             `json:"repair,omitzero"`
 	RateControl       *bool             `json:"rate_control,omitzero"`
 	LogLevel          string            `json:"log_level,omitzero"`
 	Uplinks           []uplinkSettings  `json:"uplinks"`
@@ -101,6 +102,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureRedundancy) {
 		file.Redundancy = new(false)
+	}
+	if l.options.DisabledFeatures.Contains(history.FeatureRepair) {
+		file.Repair = new(false)
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureStandby) {
 		file.Standby = new(false)

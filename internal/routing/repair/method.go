@@ -1,0 +1,132 @@
+package repair
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// A method must bring the loss to targetShare of the SLA's limit, because the loss is an estimate.
+	targetShare = 0.6
+	// defaultTargetLoss applies without such a limit. It lets one TCP connection fill an access line.
+	defaultTargetLoss = 0.001
+	// The bounds of mesh.RepairMethod.MaxWait. A call's next packet arrives within the longest of a flow with a jitter limit, and needs no marker.
+	minWait, maxParityWait, maxJitterWait, maxMarkerWait = 2 * time.Millisecond, 40 * time.Millisecond, 30 * time.Millisecond, 150 * time.Millisecond
+	// maxCost is the highest number of repair packets for each original.
+	maxCost = 2
+)
+
+// conditions is all that a plan depends on besides the policies. The zero value permits no repair.
+type conditions struct {
+	loss              float64 // outside outages
+	isBursty          bool
+	roundTrip, jitter time.Duration
+	// The priorities that may have retransmissions, and those that may have parity.
+	retransmitted, coded wire.PrioritySet
+}
+
+// buildPlan returns nil if no policy has a method.
+func buildPlan(policies *policy.Set, c conditions) *mesh.RepairPlan {
+	plan := &mesh.RepairPlan{RoundTrip: c.roundTrip, Methods: map[uint32]mesh.RepairMethod{}}
+	for _, flowPolicy := range policies.All() {
+		if method := selectMethod(flowPolicy, c); !method.IsZero() {
+			plan.Methods[uint32(flowPolicy.ID)] = method
+		}
+	}
+	if len(plan.Methods) == 0 {
+		return nil
+	}
+	return plan
+}
+
+// outcome is the expected result of a method.
+type outcome struct {
+	loss   float64 // the share of the packets that are lost or late
+	cost   float64 // repair packets for each original
+	jitter time.Duration
+}
+
+// selectMethod returns the cheapest method that meets the SLA of flowPolicy, or else the one with the least loss that keeps its jitter limit.
+func selectMethod(flowPolicy *policy.Policy, c conditions) (selected mesh.RepairMethod) {
+	if flowPolicy.Repair == policy.RepairNone || !c.retransmitted.Contains(flowPolicy.Priority) {
+		return selected
+	}
+	sla, targetLoss := flowPolicy.SLA, defaultTargetLoss
+	if sla.LossPercent != policy.NoLossLimit {
+		targetLoss = targetShare * sla.LossPercent / 100
+	}
+	slack := min(sla.Latency-c.roundTrip, mesh.MaxRepairDelay)
+	if slack < minWait { // The path is too slow in any case, but its users still gain.
+		slack = min(3*mesh.GetRepairRetryInterval(c.roundTrip), mesh.MaxRepairDelay)
+	}
+	// Retransmission costs almost nothing without loss, so it stands by even while the loss is within the limit.
+	best := outcome{loss: 1}
+	for method := range listMethods(flowPolicy, c, slack) {
+		next := predictOutcome(method, c, slack)
+		isUseless := method.MaxDelay == 0 && (c.loss <= targetLoss || next.loss > c.loss/2)
+		if isUseless || next.cost > maxCost || next.jitter > max(sla.Jitter, c.jitter+c.jitter/8) {
+			continue
+		}
+		if next.loss <= targetLoss && (best.loss > targetLoss || next.cost < best.cost) || best.loss > targetLoss && next.loss < best.loss/2 {
+			selected, best = method, next
+		}
+	}
+	return selected
+}
+
+// listMethods yields the methods that c permits for flowPolicy, roughly the cheapest first. slack is the delay that its SLA has room for.
+func listMethods(flowPolicy *policy.Policy, c conditions, slack time.Duration) func(yield func(mesh.RepairMethod) bool) {
+	hasJitterLimit := flowPolicy.SLA.Jitter != policy.NoDurationLimit
+	base := mesh.RepairMethod{KeepsOrder: !hasJitterLimit, MaxWait: min((slack-c.roundTrip)/(mesh.RepairMarkerCount+1), maxMarkerWait)}
+	if hasJitterLimit {
+		base.MaxWait = min(base.MaxWait, maxJitterWait)
+	}
+	if base.MaxWait >= minWait {
+		base.MaxDelay = slack
+	}
+	// A transaction of the highest priority waits for each of its few packets, so even a retransmission within its limit is felt.
+	needsParity := flowPolicy.Priority == 0 && c.coded.Contains(0) && c.loss >= 2*onsetLoss
+	parityWait := max(min(slack/2, c.roundTrip/2, maxParityWait), minWait)
+	return func(yield func(mesh.RepairMethod) bool) {
+		for _, groupSize := range [...]uint8{0, 8, 4, 2, 1} {
+			if groupSize == 0 && (base.MaxDelay == 0 || needsParity) || groupSize > 0 && !c.coded.Contains(flowPolicy.Priority) {
+				continue
+			}
+			method := base
+			if method.ParityGroupSize = groupSize; groupSize > 0 {
+				method.MaxWait = parityWait
+			}
+			for method.CopyCount = 1; method.CopyCount <= mesh.MaxRepairCopyCount; method.CopyCount++ {
+				if !yield(method) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// predictOutcome assumes independent loss that is equal in both directions, and full parity groups.
+func predictOutcome(method mesh.RepairMethod, c conditions, slack time.Duration) outcome {
+	copyCount := float64(method.CopyCount)
+	delivery := 1 - math.Pow(c.loss, copyCount) // of one parity packet, request or retransmission
+	result, delaySum := outcome{loss: c.loss}, 0.0
+	if groupSize := float64(method.ParityGroupSize); groupSize > 0 {
+		restored := c.loss * delivery * math.Pow(1-c.loss, groupSize-1)
+		result.loss, result.cost, delaySum = c.loss-restored, copyCount/groupSize, restored*float64(method.MaxWait)
+	}
+	// Heavy loss also takes the packets that would reveal a gap.
+	delay := time.Duration(float64(method.MaxWait)*(1+2*c.loss)) + c.roundTrip + c.jitter
+	for round := 0; round < mesh.MaxRepairRequestCount && delay <= min(method.MaxDelay, slack); round++ {
+		restored := result.loss * delivery * delivery
+		result.cost += result.loss * delivery * copyCount
+		result.loss, delaySum = result.loss-restored, delaySum+restored*float64(delay)
+		delay += mesh.GetRepairRetryInterval(c.roundTrip)
+	}
+	// A late packet differs from the one before it and from the one after it.
+	result.jitter = c.jitter + time.Duration(2*delaySum)
+	return result
+}
