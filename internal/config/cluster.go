@@ -63,6 +63,16 @@ func (v *inventory) IsOneSite(gateways []mesh.SiteID) bool {
 	return !slices.ContainsFunc(gateways[1:], func(other mesh.SiteID) bool { return !v.IsSameSite(gateways[0], other) })
 }
 
+// HasOtherMember reports whether gateways include another one of the site that has the gateway with id.
+func (v *inventory) HasOtherMember(gateways []mesh.SiteID, id mesh.SiteID) bool {
+	return slices.ContainsFunc(gateways, func(other mesh.SiteID) bool { return other != id && v.IsSameSite(other, id) })
+}
+
+// HashMember returns the value in [0, 1) by which the gateway peer orders member among the gateways of its site.
+func HashMember(peer, member mesh.SiteID) float64 {
+	return float64(hashSitePair(peer, member)>>11) / (1 << 53)
+}
+
 // ListedSites returns the sites of s as the operator listed them. Sites also has their further gateways.
 func (s *Service) ListedSites() []mesh.SiteID {
 	if s.listedSites != nil {

@@ -85,7 +85,7 @@ func (e *routeExporters) selectRoutes(now mesh.Time, g *gateway.Gateway) {
 		e.tracker = liveness.NewTracker(e.daemon.site, g.Transport())
 	}
 	reachability := e.tracker.Advance(now, g.Config())
-	if isCatchingUp(g) {
+	if isCatchingUp(g) || g.YieldsToOtherMembers() {
 		reachability = &noSiteReachable
 	} else if reachability == nil {
 		return // The routes of the previous process stay, if its device has.

@@ -102,7 +102,7 @@ func (m *serviceManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	m.reconcileTime, m.isLANClosed = now, m.daemon.settings.Forwarder.Enabled && isCatchingUp(g)
 	previousStates := m.states
 	m.states = make(map[mesh.ServiceID]apiserver.ServiceStatus)
-	// An implicit service has no name and no prefixes, so only a gateway that is catching up withdraws from it.
+	// An implicit service has no name and no prefixes, so only a gateway that is catching up withdraws from it, or a member of a cluster.
 	for _, service := range slices.AppendSeq(slices.Collect(m.config.Services()), m.config.ImplicitServices().All()) {
 		if !slices.Contains(service.Sites, m.daemon.site) {
 			continue
@@ -130,19 +130,23 @@ func (m *serviceManager) GetServiceStatus(service mesh.ServiceID) (apiserver.Ser
 // decideStatus returns the strongest withdrawal that applies. A drain precedes a failed check, which peers may ignore.
 func (m *serviceManager) decideStatus(service *config.Service) apiserver.ServiceStatus {
 	var routeErrors []error
-	for _, prefix := range service.Prefixes {
+	prefixes := service.Prefixes
+	if service.ID == m.config.GetSiteDestination(m.daemon.site).Service { // The other members may still have the LAN.
+		prefixes = m.config.Site(m.daemon.site).Prefixes
+	}
+	for _, prefix := range prefixes {
 		if err := m.delivery.CheckSegmentPrefix(service.Segment, prefix, m.forwardingFaults); err != nil {
 			routeErrors = append(routeErrors, err)
 		}
 	}
 	status, healthErr := apiserver.ServiceStatus{IsDrained: m.isDrained(service.Name)}, m.checkHealth(service.ID, m.findSettings(service.Name))
 	switch missingAddress := m.findMissingAddress(service.Name); {
-	case len(routeErrors) > 0 && len(routeErrors) == len(service.Prefixes):
+	case len(routeErrors) > 0 && len(routeErrors) == len(prefixes):
 		status.State, status.Reason = mesh.ServiceUnroutable, routeErrors[0].Error()
 	case m.isLANClosed:
 		// Established flows wait as long as they would for a silent site, because leaving resets them.
 		status.State, status.Reason = mesh.ServiceDraining, "the gateway is catching up"
-		if m.reconcileTime.Sub(m.startTime) >= service.FailoverDelay {
+		if m.reconcileTime.Sub(m.startTime) >= service.FailoverDelay || m.config.HasOtherMember(service.Sites, m.daemon.site) {
 			status.State = mesh.ServiceUnroutable
 		}
 	case status.IsDrained:

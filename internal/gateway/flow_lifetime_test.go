@@ -70,7 +70,7 @@ func TestOwnerLeavesItsServiceAfterTheFailoverDelay(t *testing.T) {
 	timeoutByDelay := map[time.Duration]time.Duration{100 * time.Millisecond: 500 * time.Millisecond, 3 * time.Second: 4200 * time.Millisecond}
 	for delay, timeout := range timeoutByDelay {
 		f := newFixture(t)
-		f.applyEdit("create service dc sites=site-4,site-5 prefixes=10.50.0.0/24 failover_delay=" + delay.String())
+		f.applyEdit(formatOwnerEdit(delay))
 		owner := f.Nodes[3]
 		f.RunFor(time.Second)
 		f.openLeasedTuple(owner, newSourceTuple("10.50.0.2:80").Reverse(), "default", idleLease)

@@ -5,18 +5,28 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+// formatOwnerEdit returns the edit that creates the service "dc" at the sites 4 and 7. A failoverDelay below the default stands
+// for the silence after which a peer leaves a member of a cluster, so it makes 7 a further gateway of site 4.
+func formatOwnerEdit(failoverDelay time.Duration) string {
+	if failoverDelay < config.DefaultFailoverDelay {
+		return "update site site-7 !region !prefixes gateway_of=site-4; create service dc sites=site-4 prefixes=10.50.0.0/24"
+	}
+	return "create service dc sites=site-4,site-7 prefixes=10.50.0.0/24 failover_delay=" + failoverDelay.String()
+}
+
 // newOwnerFixture has a flow to source from owner, which shares the service "dc" with backup.
 func newOwnerFixture(t *testing.T, failoverDelay time.Duration) (f *fixture, owner, backup *gatewaytest.Node) {
 	f = newFixture(t)
-	f.applyEdit("create service dc sites=site-4,site-5 prefixes=10.50.0.0/24 failover_delay=" + failoverDelay.String())
+	f.applyEdit(formatOwnerEdit(failoverDelay))
 	f.RunFor(time.Second)
 	f.openLeasedTuple(f.Nodes[3], newSourceTuple("10.50.0.2:80").Reverse(), "default", idleLease)
 	f.RunFor(5 * time.Second)
-	return f, f.Nodes[3], f.Nodes[4]
+	return f, f.Nodes[3], f.Nodes[6]
 }
 
 // expectThroughout fails unless condition holds at every step of duration.
@@ -51,15 +61,15 @@ func TestOwnerThatReceivesNothingLeavesItsService(t *testing.T) {
 	}
 }
 
-func TestUnhealthyOwnerIsReplacedOnlyByAHealthySite(t *testing.T) {
+func TestUnhealthyOwnerIsReplacedOnlyByAHealthyMember(t *testing.T) {
 	t.Parallel()
-	f, owner, backup := newOwnerFixture(t, 3*time.Second)
+	f, owner, backup := newOwnerFixture(t, 100*time.Millisecond)
 	service := f.source.Config().ServiceByName("dc")
 	setStates := func(ownerState, backupState mesh.ServiceState) {
 		owner.SetServiceState(f.Now, service.ID, ownerState)
 		backup.SetServiceState(f.Now, service.ID, backupState)
 	}
-	isReplaced := func() bool { return f.source.Shards().FindUnhealthyTime(f.Now, owner.Site.ID, service) != 0 }
+	isReplaced := func() bool { return f.source.Shards().HasLeftService(f.Now, owner.Site.ID, service) }
 	for _, state := range []mesh.ServiceState{mesh.ServiceUnhealthy, mesh.ServiceAvailable, mesh.ServiceUnhealthy} {
 		setStates(state, state)
 		f.expectThroughout(5*time.Second, "the stay at one of two sites that are "+state.String(), func() bool { return !isReplaced() })
@@ -70,5 +80,29 @@ func TestUnhealthyOwnerIsReplacedOnlyByAHealthySite(t *testing.T) {
 		f.expectThroughout(15*time.Second, "the replacement", isReplaced)
 		setStates(mesh.ServiceDraining, backupState)
 		f.waitUntil(1500*time.Millisecond, "the owner's return", func() bool { return !isReplaced() })
+	}
+}
+
+// Its connections have their hosts there, so no other site could continue them.
+func TestUnhealthyOwnerOfItsOwnHostsIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	f, owner, _ := newOwnerFixture(t, config.DefaultFailoverDelay)
+	service := f.source.Config().ServiceByName("dc")
+	owner.SetServiceState(f.Now, service.ID, mesh.ServiceUnhealthy)
+	f.expectThroughout(10*time.Second, "the owner's presence", func() bool { return !f.source.Shards().HasLeftService(f.Now, owner.Site.ID, service) })
+}
+
+// The switchover may pause a flow for 330 ms and a few round trips. The branch sends nothing, and its first uplink has long been down.
+func TestOtherMemberNeedsNoTestOfADeadUplinkToTakeOver(t *testing.T) {
+	t.Parallel()
+	f, owner, backup := newOwnerFixture(t, 100*time.Millisecond)
+	failUplinks(f.source, mpls)
+	for endTime := f.Now.Add(40 * time.Second); f.Now < endTime; f.RunFor(30 * time.Millisecond) {
+		f.source.Shards().HasLeftService(f.Now, owner.Site.ID, f.source.Config().ServiceByName("dc")) // as its forwarder does
+	}
+	id := f.openLeasedTuple(backup, newSourceTuple("10.50.0.3:80").Reverse(), "default", idleLease)
+	f.waitUntil(500*time.Millisecond, "a path", func() bool { return backup.Flows().Find(id).Group() != nil })
+	if path := backup.Flows().Find(id).Group().Path; path.Remote != isp {
+		t.Errorf("path is %+v, expected the branch's second uplink", path)
 	}
 }

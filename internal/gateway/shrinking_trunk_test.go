@@ -115,21 +115,31 @@ func TestQueueMovesAFlowAtMostOnceInADwellTime(t *testing.T) {
 	}
 }
 
-// Until its first late packet arrives, the site looks like the dead master of a redundant pair.
-func TestQueueAtServiceSiteIsExpectedToCauseFailover(t *testing.T) {
+// checkQueueAtServiceSite returns an error if a flow leaves a site whose queue grows by growthFactor seconds a second, up to depth.
+func checkQueueAtServiceSite(t *testing.T, growthFactor, depth time.Duration) error {
 	f, _ := newServiceFixture(t)
 	f.applyEdit("update service service-1 failover_delay=100ms")
 	f.RunFor(3 * time.Second)
 	id := f.openSettledFlow(toService, "default")
 	site, startTime := f.decisions[id].Path.Site, f.Now
 	queue := func(isOutbound bool) (time.Duration, bool) {
-		return delayOneWay(true, min(7*f.Now.Sub(startTime), time.Second))(isOutbound)
+		return delayOneWay(true, min(growthFactor*f.Now.Sub(startTime), depth))(isOutbound)
 	}
 	f.Nodes[site-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{queue, queue, queue}
 	f.RunFor(mesh.MaxFailoverTime)
-	var violation error
 	if decision := f.decisions[id]; decision.Path.Site != site && decision.Reason == mesh.ReasonPathFailed {
-		violation = fmt.Errorf("decision %+v left site %d, which loses no packet", decision, site)
+		return fmt.Errorf("decision %+v left site %d, which loses no packet", decision, site)
 	}
-	knownbug.ExpectFailure(t, 711, violation)
+	return nil
+}
+
+func TestGrowingQueueAtServiceSiteCausesNoFailover(t *testing.T) {
+	if err := checkQueueAtServiceSite(t, 7, time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// Until its first late packet arrives, the site looks like a dead one.
+func TestSuddenQueueAtServiceSiteIsExpectedToCauseFailover(t *testing.T) {
+	knownbug.ExpectFailure(t, 711, checkQueueAtServiceSite(t, 1000, 2500*time.Millisecond))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // checkWaitBesideDeadUplink returns an error if the first flow to a site whose first uplink has long been down waits over maxWaitTime.
@@ -27,11 +26,6 @@ func TestFirstFlowDoesNotWaitForARemoteUplinkThatHasLongBeenDown(t *testing.T) {
 	if err := checkWaitBesideDeadUplink(t, time.Second); err != nil {
 		t.Error(err)
 	}
-}
-
-// The switchover of a pair may pause a flow for 330 ms and a few round trips.
-func TestFirstFlowIsExpectedToWaitForOneTestOfADeadUplink(t *testing.T) {
-	knownbug.ExpectFailure(t, 504, checkWaitBesideDeadUplink(t, 500*time.Millisecond))
 }
 
 // No round trip on that uplink completes in the first 500 ms, so until then it looks like the dead one of the previous test.

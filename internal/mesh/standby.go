@@ -10,6 +10,7 @@ const MaxResendDuration = 300 * time.Millisecond
 
 // Standby is a tunnel that carries a copy of the packets that some flows send on a suspect path. It is not their path (P5).
 type Standby struct {
+	// Path may lead to another gateway of the same site. That one cannot tell a copy from its original.
 	Path Path
 	// Policies holds the IDs of the policies whose flows are copied, in ascending order. It must not be modified.
 	Policies []uint32

@@ -170,10 +170,10 @@ type plan struct {
 	target rtnl.Target // zero while the device is down
 }
 
-// isExported is false for a prefix that the local site has too. The routing daemon would otherwise get its own routes back.
+// isExported is false for a prefix that any gateway of the local site has. The routing daemon would otherwise get its own routes back.
 func (p plan) isExported(destination mesh.Destination) (isReachable bool) {
 	for _, site := range p.routes.ListDestinationSites(destination) {
-		if site == p.site {
+		if p.routes.IsSameSite(site, p.site) {
 			return false
 		}
 		isReachable = isReachable || p.routes.Site(site).IsInstalled() && p.reachability.IsReachable(site)

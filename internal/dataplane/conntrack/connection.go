@@ -95,9 +95,7 @@ const (
 	flagPeerHasCookie
 	// flagInDoubt means that the tuple first appeared while the gateway may have forgotten it.
 	flagInDoubt
-	// flagCarriedByUnhealthySite means that a packet came through the remote site while that was not known to be SiteHealthy, nor has been since.
-	flagCarriedByUnhealthySite
-	// flagRedirected means that the connection has left the mirror of such a site, and follows the next site that sends its packets.
+	// flagRedirected means that the connection has left the mirror of a departed site, and follows the next site that sends its packets.
 	flagRedirected
 	// flagClaimedLocal means that the remote site has named the local host as the initiator, which its first packet will confirm.
 	flagClaimedLocal

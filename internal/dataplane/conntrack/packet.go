@@ -98,8 +98,8 @@ func (t *Table) TrackOutbound(packet *Packet, header *wire.FlowHeader) (result R
 	if !t.admitPacket(packet, c, &result) {
 		return result
 	}
-	if result.Route != nil && t.serviceSites.hasUnhealthySite.Load() {
-		t.leaveUnhealthySite(packet, c, &result)
+	if result.Route != nil && t.serviceSites.hasDepartedSite.Load() {
+		t.leaveDepartedSite(packet, c, &result)
 	}
 	if result.Route == nil && !t.joinGroup(packet, c, &result) {
 		result.Verdict = VerdictHold
@@ -343,17 +343,13 @@ func (t *Table) followHeader(packet *Packet, c *connection, path mesh.Path, head
 	if header.IsOwned {
 		return
 	}
-	now, health := packet.Time, t.serviceSites.findHealth(packet, c, path.Site)
-	if health != SiteHealthy {
-		c.setFlag(flagCarriedByUnhealthySite, true)
-	}
-	current := t.options.Groups.FindRoute(c.group)
+	now, current := packet.Time, t.options.Groups.FindRoute(c.group)
 	mirror := t.options.Groups.ObservePacket(path, header, current)
 	switch {
 	case mirror == nil || mirror.Handle == c.group || mirror.Handle == c.previousGroup && toSecond(now) < c.previousEndSecond:
-	case health == SiteDeparted && current != nil:
+	case current != nil && t.serviceSites.hasDeparted(packet, c, path.Site):
 	case current != nil && current.IsOwned && (current.Site() == path.Site && t.options.Site < path.Site ||
-		current.Site() != path.Site && !c.hasFlags(flagRedirected)):
+		current.Site() != path.Site && !c.hasFlags(flagRedirected) && !yieldsToMember(packet.Routes, current, path.Site)):
 		// Both ends have given the connection a group. That of the lower site ID stays, and the other end follows it.
 	default:
 		c.previousGroup, c.previousEndSecond = c.group, toSecond(now)+maxReorderTime
@@ -361,7 +357,7 @@ func (t *Table) followHeader(packet *Packet, c *connection, path mesh.Path, head
 			c.previousEndSecond = 0
 		}
 		c.setFlag(flagRedirected, false)
-		c.setFlag(flagCarriedByUnhealthySite, health != SiteHealthy || t.serviceSites.mayBeUnhealthy(packet, c, path.Site))
+		t.serviceSites.trackSite(packet, c, path.Site)
 		if c.group = mirror.Handle; c.remoteSite != path.Site {
 			c.remoteSite, c.version = path.Site, 0 // A denial may apply to some sites of a service only.
 		}

@@ -4,18 +4,17 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/rib"
 )
 
 // Only its owner moves a group. So if a site of a service owns a connection's group and stops delivering to the service's hosts,
-// the connection leaves that mirror and joins a group of the local site, which may lead to any site of the service.
+// the connection leaves that mirror and joins a group of the local site. That leads to another gateway of the same site, or to any site.
 // So does a connection whose remote address has gained sites since its group was opened.
 
-// serviceSiteTimeout is the number of seconds without a packet after which the health of a ServiceSite is no longer reviewed.
+// serviceSiteTimeout is the number of seconds without a packet after which a ServiceSite is no longer reviewed.
 const serviceSiteTimeout = 5
 
 // ServiceSite is one of the several sites of a service, to which some groups are tied. See isTiedToSite.
@@ -25,32 +24,17 @@ type ServiceSite struct {
 	Site    mesh.SiteID
 }
 
-// SiteHealth states whether a ServiceSite delivers to its service's hosts.
-type SiteHealth uint32
-
-const (
-	// SiteHealthy keeps all of its connections.
-	SiteHealthy SiteHealth = iota
-	// SiteUnhealthy has just failed its health check. It keeps its connections, so that it can show which of them it still carries.
-	SiteUnhealthy
-	// SiteReplaced keeps only the connections whose remote hosts have sent through it since it stopped being SiteHealthy.
-	SiteReplaced
-	// SiteDeparted is unreachable, or has no route to the hosts. It keeps no connection.
-	SiteDeparted
-)
-
 type serviceSiteState struct {
-	startTime  mesh.Time
-	lastSecond atomic.Uint32 // of a packet
-	health     atomic.Uint32
-	isReviewed atomic.Bool
+	startTime   mesh.Time
+	lastSecond  atomic.Uint32 // of a packet
+	hasDeparted atomic.Bool   // it no longer delivers to the service's hosts, and keeps no connection
 }
 
 // serviceSites holds the ServiceSites of the connections that have packets. It is safe for concurrent use.
 type serviceSites struct {
-	hasUnhealthySite atomic.Bool // spares each packet the lookup
-	mutex            sync.RWMutex
-	states           map[ServiceSite]*serviceSiteState
+	hasDepartedSite atomic.Bool // spares each packet the lookup
+	mutex           sync.RWMutex
+	states          map[ServiceSite]*serviceSiteState
 }
 
 // findState returns nil if site is not tracked for the remote address of c. key.Service is 0 unless several sites have that address.
@@ -78,9 +62,7 @@ func isTiedToSite(packet *Packet, c *connection, route *pathgroup.Route) bool {
 func (s *serviceSites) trackSite(packet *Packet, c *connection, site mesh.SiteID) {
 	state, key := s.findState(packet, c, site)
 	if state != nil {
-		if state.lastSecond.Store(toSecond(packet.Time)); state.isReviewed.Load() && SiteHealth(state.health.Load()) == SiteHealthy {
-			c.setFlag(flagCarriedByUnhealthySite, false)
-		}
+		state.lastSecond.Store(toSecond(packet.Time))
 	} else if key.Service != 0 {
 		state = &serviceSiteState{startTime: packet.Time}
 		state.lastSecond.Store(toSecond(packet.Time))
@@ -93,33 +75,23 @@ func (s *serviceSites) trackSite(packet *Packet, c *connection, site mesh.SiteID
 	}
 }
 
-// mayBeUnhealthy reports whether site, which has hosts of its own, has not been reviewed. It may have been unhealthy all along.
-func (s *serviceSites) mayBeUnhealthy(packet *Packet, c *connection, site mesh.SiteID) bool {
-	state, key := s.findState(packet, c, site)
-	return key.Service != 0 && (state == nil || !state.isReviewed.Load()) && HasSeparateHosts(packet.Routes.Service(key.Service))
-}
-
-// HasSeparateHosts tells a service whose sites have hosts of their own, which a connection cannot survive leaving, from the gateways of one LAN.
-func HasSeparateHosts(service *config.Service) bool { return service.FailoverDelay >= time.Second }
-
-func (s *serviceSites) findHealth(packet *Packet, c *connection, site mesh.SiteID) SiteHealth {
-	if s.hasUnhealthySite.Load() {
-		if state, _ := s.findState(packet, c, site); state != nil {
-			return SiteHealth(state.health.Load())
-		}
+func (s *serviceSites) hasDeparted(packet *Packet, c *connection, site mesh.SiteID) bool {
+	if !s.hasDepartedSite.Load() {
+		return false
 	}
-	return SiteHealthy
+	state, _ := s.findState(packet, c, site)
+	return state != nil && state.hasDeparted.Load()
 }
 
-// ReviewServiceSites sets the health of each ServiceSite whose connections have packets. startTime is that of the first one.
-// One goroutine must call it, every few tens of milliseconds. readHealth must not call the table.
-func (t *Table) ReviewServiceSites(now mesh.Time, readHealth func(site ServiceSite, startTime mesh.Time) SiteHealth) {
+// ReviewServiceSites asks hasDeparted about each ServiceSite whose connections have packets. startTime is that of the first one.
+// One goroutine must call it, every few tens of milliseconds. hasDeparted must not call the table.
+func (t *Table) ReviewServiceSites(now mesh.Time, hasDeparted func(site ServiceSite, startTime mesh.Time) bool) {
 	s := &t.serviceSites
 	s.mutex.Lock()
 	maps.DeleteFunc(s.states, func(_ ServiceSite, state *serviceSiteState) bool {
-		// An unhealthy site's idle connections have not left it yet.
+		// A departed site's idle connections have not left it yet.
 		timeout := uint32(serviceSiteTimeout)
-		if SiteHealth(state.health.Load()) != SiteHealthy {
+		if state.hasDeparted.Load() {
 			timeout = idleTimeout
 		}
 		return toSecond(now) > state.lastSecond.Load()+timeout
@@ -127,22 +99,30 @@ func (t *Table) ReviewServiceSites(now mesh.Time, readHealth func(site ServiceSi
 	states := maps.Clone(s.states)
 	s.mutex.Unlock()
 
-	hasUnhealthySite := false
+	hasDepartedSite := false
 	for site, state := range states {
-		health := readHealth(site, state.startTime)
-		state.health.Store(uint32(health))
-		state.isReviewed.Store(true)
-		hasUnhealthySite = hasUnhealthySite || health != SiteHealthy
+		state.hasDeparted.Store(hasDeparted(site, state.startTime))
+		hasDepartedSite = hasDepartedSite || state.hasDeparted.Load()
 	}
-	s.hasUnhealthySite.Store(hasUnhealthySite)
+	s.hasDepartedSite.Store(hasDepartedSite)
 }
 
-// leaveUnhealthySite takes c out of the group with result.Route, unless that can move or its site may keep c.
-func (t *Table) leaveUnhealthySite(packet *Packet, c *connection, result *Result) {
-	health := t.serviceSites.findHealth(packet, c, result.Route.Site())
-	isLeft := health == SiteDeparted || health == SiteReplaced && !c.hasFlags(flagCarriedByUnhealthySite)
-	if isLeft && isTiedToSite(packet, c, result.Route) {
-		c.policy, c.group, c.previousGroup, c.remoteSite, result.Route = result.Policy, 0, 0, 0, nil
-		c.setFlag(flagRedirected, true)
+// leaveDepartedSite takes c out of the group with result.Route if its site has departed, unless the group can move.
+func (t *Table) leaveDepartedSite(packet *Packet, c *connection, result *Result) {
+	site := result.Route.Site()
+	if !t.serviceSites.hasDeparted(packet, c, site) || !isTiedToSite(packet, c, result.Route) {
+		return
 	}
+	if !packet.Routes.HasOtherMember(listSites(packet.Routes, c.key.RemoteEndpoint().Addr()), site) {
+		site = 0 // The placement need not keep the connection's site.
+	}
+	c.policy, c.group, c.previousGroup, c.remoteSite, result.Route = result.Policy, 0, 0, site, nil
+	c.setFlag(flagRedirected, true)
+}
+
+// yieldsToMember reports whether a connection in the owned group with route follows the replies that come from site.
+// The remote LAN's router picks a gateway for each flow, and both directions must follow one decision (P6).
+// The flows of a group that has moved may be within their dwell time (P5), and would undo its move.
+func yieldsToMember(routes *rib.Table, route *pathgroup.Route, site mesh.SiteID) bool {
+	return route.Epoch == 0 && routes.IsSameSite(route.Site(), site)
 }

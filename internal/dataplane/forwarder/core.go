@@ -28,8 +28,6 @@ type FlowTable interface {
 type ServiceHealth interface {
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service.
 	HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Service) bool
-	// FindUnhealthyTime returns since when a remote site is unhealthy for service, unlike another, or 0.
-	FindUnhealthyTime(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time
 	// WatchServiceSite probes site until endTime, and reports whether it is known to be reachable and healthy for service.
 	WatchServiceSite(now, endTime mesh.Time, site mesh.SiteID, service mesh.ServiceID) bool
 }
@@ -100,8 +98,8 @@ func (f *Forwarder) Advance(now mesh.Time, active *rib.Table, isCatchingUp bool)
 	f.publishStrayPackets(now)
 	if now >= f.core.reviewTime {
 		f.core.reviewTime = now.Add(reviewInterval)
-		f.Connections().ReviewServiceSites(now, func(site conntrack.ServiceSite, startTime mesh.Time) conntrack.SiteHealth {
-			return f.readSiteHealth(now, site, startTime)
+		f.Connections().ReviewServiceSites(now, func(site conntrack.ServiceSite, startTime mesh.Time) bool {
+			return f.hasSiteDeparted(now, site, startTime)
 		})
 		f.reviewFastGroups(now)
 	}
@@ -145,34 +143,26 @@ func (f *Forwarder) AnswerQuery(now mesh.Time, site mesh.SiteID, key mesh.Connec
 
 const (
 	reviewInterval = 30 * time.Millisecond
-	// maxHealthReportDelay is how long a site's first packets may precede the report that it is unhealthy.
-	maxHealthReportDelay = 1500 * time.Millisecond
 	// minWatchTime lets the probes of a site that had no packets be answered.
 	minWatchTime = 300 * time.Millisecond
 )
 
-// readSiteHealth judges a site whose mirrors have carried the packets of a service since startTime.
-func (f *Forwarder) readSiteHealth(now mesh.Time, site conntrack.ServiceSite, startTime mesh.Time) conntrack.SiteHealth {
-	var service *config.Service
-	if routes := f.getRoutes(site.Segment); routes != nil {
-		service = routes.Service(site.Service)
-	}
-	if service == nil {
-		return conntrack.SiteHealthy
+// hasSiteDeparted judges a site whose mirrors have carried the packets of a service since startTime.
+func (f *Forwarder) hasSiteDeparted(now mesh.Time, site conntrack.ServiceSite, startTime mesh.Time) bool {
+	routes := f.getRoutes(site.Segment)
+	if routes == nil || routes.Service(site.Service) == nil {
+		return false
 	}
 	// A site that was not probed counts as silent, so it is judged only once it has been probed for the failover delay.
-	if now.Sub(startTime) < max(service.FailoverDelay, minWatchTime) {
+	service, watchTime := routes.Service(site.Service), minWatchTime
+	if !routes.HasOtherMember(service.Sites, site.Site) {
+		watchTime = max(watchTime, service.FailoverDelay)
+	}
+	if now.Sub(startTime) < watchTime {
 		f.core.WatchServiceSite(now, now.Add(time.Second), site.Site, service.ID)
-	} else if f.core.HasLeftService(now, site.Site, service) {
-		return conntrack.SiteDeparted
+		return false
 	}
-	switch unhealthyTime := f.core.FindUnhealthyTime(now, site.Site, service); {
-	case unhealthyTime == 0:
-		return conntrack.SiteHealthy
-	case conntrack.HasSeparateHosts(service) && now.Sub(max(unhealthyTime, startTime)) < maxHealthReportDelay:
-		return conntrack.SiteUnhealthy
-	}
-	return conntrack.SiteReplaced
+	return f.core.HasLeftService(now, site.Site, service)
 }
 
 func (f *Forwarder) runExpiry(ctx context.Context) {

@@ -10,7 +10,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestPacketsFollowAnAddressThatAnEditMoves(t *testing.T) {
@@ -70,10 +69,6 @@ func (m *testMesh) openFromService(tuple policy.FiveTuple) (backup *testSite) {
 	return backup
 }
 
-func (s *testSite) markHubUnhealthy() {
-	s.unhealthySite, s.unhealthyTime = 1, s.mesh.Now
-}
-
 func TestRepliesLeaveAnOwnerThatHasLeftItsServiceUntilItSendsAgain(t *testing.T) {
 	m := newTestMesh(t)
 	backup := m.openFromService(serviceTuple)
@@ -93,79 +88,6 @@ func TestRepliesLeaveAnOwnerThatHasLeftItsServiceUntilItSendsAgain(t *testing.T)
 	m.client.transferPackets(backup, reply)
 	m.hub.transferPackets(m.client, request)
 	m.client.transferPackets(m.hub, reply)
-}
-
-func TestRepliesLeaveAnUnhealthyOwnerUnlessItStillCarriesTheFlow(t *testing.T) {
-	m := newTestMesh(t)
-	backup := m.openFromService(serviceTuple)
-	m.client.markHubUnhealthy()
-	m.advanceTime(2 * time.Second)
-	m.client.transferPackets(backup, newPacket(serviceTuple, ippacket.FlagACK))
-
-	laterTuple := replacePort(serviceTuple, 2000)
-	m.hub.openConnection(m.client, laterTuple.Reverse())
-	m.client.transferPackets(m.hub, newPacket(laterTuple, ippacket.FlagACK))
-	m.hub.transferPackets(m.client, newPacket(serviceTuple.Reverse(), ippacket.FlagACK))
-	m.advanceTime(2 * time.Second)
-	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
-}
-
-// A restart of the owner, or a change of another service's state there, renews its report. So may a restart of the local gateway.
-func TestRenewedHealthReportKeepsAFlowThatAnUnhealthyOwnerCarries(t *testing.T) {
-	m := newTestMesh(t)
-	m.client.markHubUnhealthy()
-	m.openFromService(serviceTuple)
-	for _, restartedSites := range [][]*testSite{nil, {m.client}} {
-		m.restartSites(restartedSites...)
-		m.client.markHubUnhealthy()
-		for range 4 {
-			m.advanceTime(time.Second)
-			m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
-		}
-	}
-}
-
-func TestIdleConnectionLeavesTheUnhealthyMasterOfAPair(t *testing.T) {
-	for _, failoverDelay := range []string{"100ms", "3s"} {
-		m := newTestMesh(t)
-		m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
-		m.openFromService(serviceTuple)
-		if err := m.checkDepartureFromMaster(); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-// Until the core has reviewed the master, a connection counts as one that it has opened while unhealthy.
-func TestConnectionThatWasIdleFromItsStartLeavesTheUnhealthyMasterOfAPair(t *testing.T) {
-	checkSite := func(failoverDelay string) error {
-		m := newTestMesh(t)
-		m.addSite(2)
-		m.applyEdit("update service service-1 failover_delay=" + failoverDelay)
-		m.preferSite2()
-		m.hub.openConnection(m.client, serviceTuple.Reverse())
-		return m.checkDepartureFromMaster()
-	}
-	if err := checkSite("100ms"); err != nil {
-		t.Error(err)
-	}
-	knownbug.ExpectFailure(t, 635, checkSite("3s"))
-}
-
-// checkDepartureFromMaster returns an error if the client's idle connection stays at site 1 after that has become unhealthy.
-func (m *testMesh) checkDepartureFromMaster() error {
-	m.advanceTime(10 * time.Second)
-	m.client.markHubUnhealthy()
-	m.advanceTime(30 * time.Second)
-	for range 3 {
-		m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagACK))
-		m.client.waitForRelease()
-		m.advanceTime(time.Second)
-	}
-	if site := m.client.findRoute(serviceTuple).Site(); site != 2 {
-		return fmt.Errorf("with a failover_delay of %v the connection leads to site %d, expected the backup", m.Config.Service(1).FailoverDelay, site)
-	}
-	return nil
 }
 
 func TestIdleConnectionFromAServiceReturnsToItsSite(t *testing.T) {

@@ -133,8 +133,7 @@ type testSite struct {
 	routes         *rib.Table
 	isCatchingUp   bool
 
-	departedSite, unhealthySite mesh.SiteID // of any service
-	unhealthyTime               mesh.Time
+	departedSite mesh.SiteID // of any service
 }
 
 func newTestMesh(t *testing.T) *testMesh {
@@ -402,14 +401,6 @@ func (s *testSite) QueryConnection(now mesh.Time, key mesh.ConnectionKey, sites 
 // HasLeftService implements ServiceHealth.
 func (s *testSite) HasLeftService(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool {
 	return site == s.departedSite
-}
-
-// FindUnhealthyTime implements ServiceHealth.
-func (s *testSite) FindUnhealthyTime(_ mesh.Time, site mesh.SiteID, _ *config.Service) mesh.Time {
-	if site != s.unhealthySite {
-		return 0
-	}
-	return s.unhealthyTime
 }
 
 // WatchServiceSite implements ServiceHealth.

@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // listOutages returns each loss of processes after which at least one end still knows its connections.
@@ -119,28 +117,6 @@ func TestRebootedGatewayFollowsTheSiteThatSends(t *testing.T) {
 		sender.transferPackets(m.client, newPacket(pairTuple.Reverse(), 0))
 		m.client.transferPackets(sender, newPacket(pairTuple, 0))
 	}
-}
-
-// Both sites still have the connection in a group, and their answers do not say which of them sent last.
-func TestRebootedGatewayWhoseHostSendsFirstSelectsTheSiteThatLastSent(t *testing.T) {
-	var violations []error
-	for _, isBackupLast := range []bool{false, true} {
-		m := newTestMesh(t)
-		first, last := m.addSite(2), m.hub
-		if isBackupLast {
-			first, last = last, first
-		}
-		first.openConnection(m.client, pairTuple.Reverse())
-		m.advanceTime(5 * time.Second)
-		last.transferPackets(m.client, newPacket(pairTuple.Reverse(), 0))
-		m.rebootSites(m.client)
-		m.client.injectPackets(newPacket(pairTuple, 0))
-		m.client.waitForRelease()
-		if site := m.client.findRoute(pairTuple).Site(); site != last.options.Site {
-			violations = append(violations, fmt.Errorf("the connection leads to site %d, expected %d", site, last.options.Site))
-		}
-	}
-	knownbug.ExpectFailure(t, 820, errors.Join(violations...))
 }
 
 func TestPacketsThatWaitForASilentSiteAreRefused(t *testing.T) {

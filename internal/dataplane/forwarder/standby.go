@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/repair"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -93,8 +94,14 @@ func (r *packetRun) releaseHistory() {
 	}
 }
 
+// grouplessRoute gives a packet the label 0.
+var grouplessRoute = pathgroup.Route{IsOwned: true}
+
 func (r *packetRun) addStandbyCopy(tunnel mesh.Path, role wire.PacketRole, sent *sentPacket, packet []byte) {
-	sent.header.Role = role
+	if sent.header.Role = role; tunnel.Site != sent.route.Site() { // Another member of a cluster knows neither the group nor the numbers.
+		sent = &sentPacket{flowState: sent.flowState}
+		sent.route, sent.header.HasSequence = &grouplessRoute, false
+	}
 	r.output.forwarder.counters.copies.sent.addPacket(len(packet))
 	r.addPacket(datapath.Route{
 		Path: tunnel, Priority: max(sent.priority, datapath.CriticalCopyPriority), IsCopy: true, PeerBootNonce: sent.peerBootNonce,

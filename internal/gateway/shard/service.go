@@ -7,24 +7,27 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-// maxProbeGap is how long before an outage the last probe on a path in use may have arrived.
-const maxProbeGap = time.Second
+const (
+	// maxProbeGap is how long before an outage the last probe on a path in use may have arrived.
+	maxProbeGap = time.Second
+	// maxMemberSilence replaces the failover delay for a gateway whose site has another. It is the shortest failure that P5 knows.
+	maxMemberSilence = 100 * time.Millisecond
+	// memberWatchInterval is how often the probing of a cluster's members is extended.
+	memberWatchInterval = 5 * time.Second
+)
 
-// HasLeftService reports whether site, which owns flows to the local site, has no route
-// to service or has been unreachable for its failover delay. Replies to those flows then need another of its sites.
+// HasLeftService reports whether site, which owns flows to the local site, has no route to service or has been unreachable
+// for its failover delay. Replies to those flows then need another of its sites. Leaving a member of a cluster for another
+// resets no connection, so that needs no delay, and a failed health check suffices.
 func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Service) (hasLeft bool) {
-	maxSilence := service.FailoverDelay
-	if !selector.NeedsFastFailover(maxSilence) {
-		maxSilence += maxProbeGap
-	}
-	var isInUse bool
+	var isInUse, isUnhealthy bool
 	var arrivalTime mesh.Time
 	s.readShard(site, func(shard *Shard) {
 		peer := shard.probes.FindPeer(site)
 		hasLeft = peer.ServiceState(now, service.ID) == mesh.ServiceUnroutable
+		isUnhealthy = peer.ServiceState(now, service.ID) == mesh.ServiceUnhealthy
 		for _, monitor := range peer.Monitors() {
 			isInUse = isInUse || monitor.State() == probe.StateAlive && monitor.CarriesFlows()
 			arrivalTime = max(arrivalTime, monitor.LastArrivalTime())
@@ -32,13 +35,15 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 		// The probes of a site that receives nothing still arrive. A new process has sent none yet.
 		arrivalTime = max(min(arrivalTime, peer.FindOutageTime()), peer.RestartTime(), peer.HandshakeTime())
 	})
+	if s.options.Config.HasOtherMember(service.Sites, site) {
+		s.watchMembers(now, site)
+		return hasLeft || !isInUse && now.Sub(arrivalTime) >= maxMemberSilence || isUnhealthy && s.hasHealthierMember(now, site, service)
+	}
 	if hasLeft || isInUse {
 		return hasLeft
 	}
+	maxSilence := service.FailoverDelay + maxProbeGap
 	isSilent := now.Sub(arrivalTime) >= maxSilence
-	if selector.NeedsFastFailover(service.FailoverDelay) {
-		return isSilent
-	}
 	// The silence may be an outage of the local site, so another site must have answered during it.
 	for _, other := range service.Sites {
 		if other != site && other != s.options.Site {
@@ -54,27 +59,36 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 	})
 }
 
-// FindUnhealthyTime returns when site reported that it is unhealthy for service, or 0 unless another site has been found healthy since.
-func (s *Set) FindUnhealthyTime(now mesh.Time, site mesh.SiteID, service *config.Service) mesh.Time {
-	var state mesh.ServiceState
-	s.readShard(site, func(shard *Shard) { state = shard.probes.FindPeer(site).ServiceState(now, service.ID) })
-	if state != mesh.ServiceUnhealthy {
-		return 0
+// watchMembers keeps the gateways of the cluster of site probed, so that either end can start a flow at another without a first contact.
+// It stops all shards only once in a memberWatchInterval.
+func (s *Set) watchMembers(now mesh.Time, site mesh.SiteID) {
+	cluster := s.options.Config.Site(site).ClusterID()
+	if now < s.memberWatchTimes[cluster] {
+		return
 	}
+	if s.memberWatchTimes == nil {
+		s.memberWatchTimes = map[mesh.SiteID]mesh.Time{}
+	}
+	s.memberWatchTimes[cluster] = now.Add(memberWatchInterval)
+	for _, member := range s.options.Config.ListGateways(site) {
+		if member != s.options.Site {
+			s.WatchServiceSite(now, now.Add(2*memberWatchInterval), member, 0)
+		}
+	}
+}
+
+// hasHealthierMember reports whether another member of the cluster of site has been found healthy for service since site withdrew.
+func (s *Set) hasHealthierMember(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 	s.Lock()
 	defer s.Unlock()
 	peer := s.prober.FindPeer(site)
-	isReplacement := func(id mesh.SiteID) bool {
-		if id == site || id == s.options.Site || !s.WatchServiceSite(now, now.Add(maxProbeGap), id, service.ID) {
+	return slices.ContainsFunc(service.Sites, func(id mesh.SiteID) bool {
+		if id == site || id == s.options.Site || !s.options.Config.IsSameSite(id, site) || !s.WatchServiceSite(now, now.Add(maxProbeGap), id, service.ID) {
 			return false
 		}
-		other := s.prober.FindPeer(id) // A shared dependency fails the checks of all sites, so an earlier answer does not count.
+		other := s.prober.FindPeer(id) // A shared dependency fails the checks of all members, so an earlier answer does not count.
 		return other.LastRoundTripTime() >= peer.WithdrawalTime() && peer.IsWithdrawalConfirmed(now, service.ID, other)
-	}
-	if peer.ServiceState(now, service.ID) != state || !slices.ContainsFunc(service.Sites, isReplacement) {
-		return 0
-	}
-	return peer.WithdrawalTime()
+	})
 }
 
 // WatchServiceSite probes site until endTime, and reports whether it is known to be reachable and healthy for service.

@@ -62,6 +62,8 @@ type Set struct {
 	stalePaths   []mesh.Path           // see publishLoads
 	downUplinks  mesh.UplinkSet        // as reported to the core
 	stallEndTime mesh.Time             // of the latest stall that was reported to the core
+
+	memberWatchTimes map[mesh.SiteID]mesh.Time // by cluster, of the next watchMembers
 }
 
 // NewSet returns shards without peers. They send nothing until they are advanced.

@@ -39,7 +39,11 @@ func (t *Table) selectPlacement(now mesh.Time, class pathgroup.Class, requestTim
 // or if that one has no path for the failover delay after requestTime and liveTime.
 func (t *Table) placeAtFormerSite(now mesh.Time, class pathgroup.Class, flowPolicy *policy.Policy, requestTime, liveTime mesh.Time) mesh.Decision {
 	if service := t.config.Service(class.Destination.Service); service != nil && slices.Contains(service.Sites, class.FormerSite) {
-		decision := t.options.Selector.PlaceFlow(now, mesh.Destination{Site: class.FormerSite}, flowPolicy, requestTime)
+		former := mesh.Destination{Site: class.FormerSite}
+		if t.config.Site(former.Site).ClusterID() != 0 { // Any of its gateways that serves the flow keeps the connection.
+			former.Service = service.ID
+		}
+		decision := t.options.Selector.PlaceFlow(now, former, flowPolicy, requestTime)
 		if decision.Path.Site != 0 {
 			return decision
 		}

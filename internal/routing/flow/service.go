@@ -56,7 +56,7 @@ func isImplicitService(id mesh.ServiceID) bool {
 func (t *Table) resolveGroups(now mesh.Time, previous *rib.Table) {
 	for _, base := range slices.Collect(t.groups.Groups()) {
 		group := getGroup(base)
-		if group.IsOwned && group.Service != 0 {
+		if group.IsOwned && (group.Service != 0 || t.config.Site(group.Site()).ClusterID() != 0) {
 			t.setService(now, group, t.findGroupService(group, previous))
 		}
 		t.resolveGroup(now, group)
@@ -66,6 +66,9 @@ func (t *Table) resolveGroups(now mesh.Time, previous *rib.Table) {
 // findGroupService returns the ID that the service of an owned group has now. The sweep splits off the members that differ from the first.
 func (t *Table) findGroupService(group *Group, previous *rib.Table) mesh.ServiceID {
 	id := group.Service
+	if id == previous.GetSiteDestination(group.Site()).Service { // The group leads to a site, which may have gained or lost a gateway.
+		id = t.config.GetSiteDestination(group.Site()).Service
+	}
 	if deleted := previous.Service(id); deleted != nil && !isImplicitService(id) && t.config.Service(id) == nil {
 		id = computeServiceAlias(deleted.Name)
 	}

@@ -84,6 +84,9 @@ func (m *Monitor) HasFailed(now mesh.Time) bool {
 // ConfirmFailure keeps the verdict on a path in StateFailed valid for flows that wait. The path may recover
 // without a round trip to show it, so it is tested again, early enough for the verdict not to expire.
 func (p *Shard) ConfirmFailure(now mesh.Time, monitor *Monitor) {
+	if monitor.Peer.Site.ClusterID() != 0 { // The flows can take another member, so the requests to a silent one are not in vain.
+		monitor.Peer.verdictEndTime = now.Add(verdictLifetime)
+	}
 	if monitor.state != StateFailed {
 		return
 	}

@@ -108,7 +108,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer || group.PathRate < minMoveRate
 	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
 	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
-	if mayDefer {
+	if mayDefer && !group.keepsTrunks(&ranked.candidates[0]) {
 		p.paceExit(now, group, plan, getExitStartTime(now, group), group.IsLocalUplinkSilent)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Group describes the flows of one policy that have the same paths.
 type Group struct {
 	Policy *policy.Policy
-	// Paths lead to the flows' site. The first is their present path.
+	// Paths lead to the flows' site, at any of its gateways. The first is their present path.
 	Paths []PathState
 	// Second is their second path, which is among Paths if it exists.
 	Second mesh.SecondPath
@@ -132,7 +132,7 @@ func (g *Group) isLeaving() bool {
 }
 
 func (g *Group) isLeavingSilentSite() bool {
-	return g.isLeaving() && g.PendingMove.Reason == mesh.ReasonPathFailed && g.PendingMove.Path.Site != g.getCurrent().Path.Site
+	return g.isLeaving() && g.PendingMove.Reason == mesh.ReasonPathFailed && !g.isAtOwnSite(g.PendingMove.Path)
 }
 
 // getProbedTime returns for how long after startTime the gateway has probed.

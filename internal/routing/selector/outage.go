@@ -109,7 +109,7 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	remainingTime := delay - group.getProbedTime(now, group.ReachableTime)
 	// Paths to or through a new process need their own setup, and are tested only from then.
 	remainingTime = max(remainingTime, min(delay, minNoticedReturn+searchTimeout)-now.Sub(group.Service.RestartTime))
-	if group.awaitsRelayedAnswer(now) && !NeedsFastFailover(group.Service.FailoverDelay) {
+	if group.awaitsRelayedAnswer(now) {
 		remainingTime += searchTimeout
 	}
 	// The flows would leave a removed site even if it returned, so the delay would preserve no connection.
@@ -126,11 +126,8 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	plan.Search = SearchNone
 	p.planFailover(now, group, group.Service.OtherPaths, plan)
 	plan.Search, plan.SearchesOtherSites = max(search, plan.Search), plan.Search != SearchNone
-	switch {
-	case remainingTime > 0:
+	if remainingTime > 0 {
 		plan.Reason, plan.Targets, plan.RetryTime = mesh.ReasonPending, nil, now.Add(remainingTime)
-	case NeedsFastFailover(group.Service.FailoverDelay):
-		plan.Share = 1 // A paced exit would take longer than the delay that the operator chose.
 	}
 }
 
@@ -155,9 +152,6 @@ func watchSite(group *Group, plan *Plan) {
 	}
 	group.ReachableTime = max(group.ReachableTime, min(untestedTime, group.StartTime.Add(minNoticedReturn)))
 }
-
-// NeedsFastFailover reports whether failoverDelay is below the time that a failure takes to show at the normal probe rate.
-func NeedsFastFailover(failoverDelay time.Duration) bool { return failoverDelay < time.Second }
 
 // planDefaultPath moves flows to the default path once none of their paths has answered for a whole window (P4).
 func planDefaultPath(now mesh.Time, group *Group, plan *Plan) {

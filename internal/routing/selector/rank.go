@@ -125,6 +125,7 @@ func (p *Planner) rankPaths(now mesh.Time, paths []PathState, flowPolicy *policy
 		}
 	}
 	p.candidates = result.candidates
+	result.preferMember()
 	return result
 }
 

@@ -44,6 +44,7 @@ type PathState struct {
 	Liveness     Liveness
 	CopyState    mesh.CopyState     // the stricter of those of its two ends
 	Trunks       [2]estimator.Trunk // at the two ends of its first leg
+	Member       Member
 
 	// Load is set only for a group that is not critical and may move, and for its alternatives only if Group.FastestRate is.
 	Load

@@ -44,9 +44,8 @@ func (r *ranking) preferNearerSite() {
 			nearestIndex = index
 		}
 	}
-	nearest := r.candidates[nearestIndex]
-	copy(r.candidates[1:], r.candidates[:nearestIndex])
-	r.candidates[0] = nearest
+	r.moveToFront(nearestIndex)
+	r.preferMember()
 }
 
 // boundFluctuation returns the mean metrics of the path with the fluctuation of its delay at the lower confidence bound.

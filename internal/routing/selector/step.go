@@ -117,7 +117,7 @@ func (p *Planner) DrawMove(now mesh.Time, group *Group, plan *Plan) (decision me
 		return decision, ok
 	}
 	pair, current, second := group.newPair(target.PathState), group.getCurrent(), group.findPath(group.Second.Path)
-	if target.Path.Site != current.Path.Site {
+	if !group.isAtOwnSite(target.Path) {
 		pair.Paths = group.Service.OtherPaths
 	}
 	choice, pending := p.chooseSecond(now, &pair, plan), group.findPath(group.PendingMove.Second.Path)

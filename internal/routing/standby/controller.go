@@ -8,6 +8,7 @@
 package standby
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -75,6 +76,7 @@ type episode struct {
 	choice  wire.StandbyChoice
 	applied [mesh.PriorityCount]mesh.Path // the standbys that the data plane has
 	exchange
+	memberStandbys
 	candidates []candidate // as of the latest review
 }
 
@@ -212,6 +214,7 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 	for _, e := range episodes {
 		e.hasNewInput, e.rates = false, c.options.MeasureRates(e.monitor.Path)
 		c.reviewCandidates(now, e)
+		c.reviewMembers(now, e)
 	}
 	for priority := range mesh.PriorityCount {
 		for _, e := range episodes {
@@ -232,7 +235,7 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 // listUsableStandbys returns the chosen standbys that have a recent round trip.
 // The chooser cannot withdraw the others if all its tunnels are silent.
 func (c *Controller) listUsableStandbys(now mesh.Time, e *episode) [mesh.PriorityCount]mesh.Path {
-	tunnels := e.choice.Standbys
+	tunnels := cmp.Or(e.memberTunnels, e.choice.Standbys)
 	for priority, tunnel := range tunnels {
 		if tunnel.Site == 0 {
 			continue
@@ -254,7 +257,7 @@ func (c *Controller) applyChoice(now mesh.Time, e *episode) {
 		}
 		monitor := c.options.Probes.MonitorPath(tunnel)
 		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, monitor.Attributes)}
-		if e.choice.Resent.Contains(priority) {
+		if e.choice.Resent.Contains(priority) || tunnel.Site != e.monitor.Path.Site {
 			standby.ResendTime = e.getResendTime(now, monitor)
 		}
 		if len(standby.Policies) > 0 {

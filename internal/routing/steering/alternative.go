@@ -45,7 +45,7 @@ func (s *Steering) awaitsAlternative(
 }
 
 // hasFallenSilent reports whether site is unreachable, although it answered within the window on the local uplink on which target delivers.
-// So the backup of a redundant pair takes new flows at once when its master dies.
+// So a less preferred site takes new flows at once when the other dies.
 func (s *Steering) hasFallenSilent(now mesh.Time, site mesh.SiteID, target *selector.PathState) bool {
 	peer := s.prober.FindPeer(site)
 	return !peer.IsReachable() && slices.ContainsFunc(peer.Monitors(), func(monitor *probe.Monitor) bool {

@@ -36,6 +36,10 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 		s.monitorSecondPaths(&described.Paths[0], described.Policy)
 	}
 	s.states = s.appendPathStates(s.states, now, site, u.path, group.Second.Path)
+	s.keepMember(s.states, site)
+	for _, member := range s.listOtherMembers(now, group, described.Policy) {
+		s.states = s.appendPathStates(s.states, now, member)
+	}
 	described.Paths, described.ProbingDuration = s.states, s.prober.ProbingDuration(now, 0)
 	for _, other := range u.groups {
 		described.PathRate += other.Rate()
@@ -69,7 +73,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	if service := described.Service; service != nil && (service.IsWithdrawn || !isUp || described.BlockedTime != 0) {
 		service.RestartTime = s.findLastRestartTime(site, described.Policy)
 		for _, other := range s.listServingSites(now, group.Destination, described.Policy) {
-			if other != site {
+			if other != site && (service.IsWithdrawn || !s.config.IsSameSite(other, site)) {
 				service.OtherPaths = s.appendPathStates(service.OtherPaths, now, other)
 			}
 		}

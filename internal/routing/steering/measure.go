@@ -118,7 +118,7 @@ func (s *Steering) requestGroupMeasurements(now mesh.Time, plan *selector.Plan, 
 }
 
 func (s *Steering) listSearchedSites(plan *selector.Plan, u *pathInUse, group *flow.Group) []mesh.SiteID {
-	destination := mesh.Destination{Site: u.path.Site}
+	destination := mesh.Destination{Site: u.path.Site, Service: group.Destination.Service}
 	if plan.SearchesOtherSites {
 		destination = group.Destination
 	}

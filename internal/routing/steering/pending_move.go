@@ -60,7 +60,7 @@ func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.D
 		next.startTime = current.startTime
 	}
 	next.Decision = pathgroup.Decision{Decision: decision, Version: s.config.Version, Time: now, IsUrgent: plan.IsUrgent, IsOptional: plan.IsOptional}
-	if next.isTentative && decision.Path.Site == group.Path.Site {
+	if next.isTentative && s.config.IsSameSite(decision.Path.Site, group.Path.Site) {
 		s.probeAddedPaths(now, &next)
 	} else if next.isTentative || !s.tryMove(now, &next) {
 		return
@@ -82,7 +82,7 @@ func (s *Steering) tryMove(now mesh.Time, move *pendingMove) (mustWait bool) {
 	}
 	group := move.group
 	// A change of site resets connections and may have no way back, so it needs a round trip that began after the decision.
-	if move.Path.Site != group.Path.Site && s.GetEvidence(now, move.Path).RoundTripTime < move.startTime {
+	if !s.config.IsSameSite(move.Path.Site, group.Path.Site) && s.GetEvidence(now, move.Path).RoundTripTime < move.startTime {
 		s.RequestRoundTrip(now, move.Path)
 		return true
 	}

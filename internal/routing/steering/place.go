@@ -20,7 +20,10 @@ const (
 
 // PlaceFlow implements flow.Selector.
 func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
-	cacheKey := serviceKey{destination.Service, flowPolicy.ID}
+	var cacheKey serviceKey
+	if destination.Site == 0 {
+		cacheKey = serviceKey{destination.Service, flowPolicy.ID}
+	}
 	if decision, ok := s.findCachedDecision(now, cacheKey); ok {
 		return decision
 	}
@@ -43,6 +46,7 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 		s.testPreferredTunnels(now, sites, flowPolicy, requestTime)
 	}
 	request.Paths = s.describePaths(now, sites)
+	s.keepMember(request.Paths, destination.Site)
 	if request.FirstAnswerTime != 0 {
 		s.markTransitOutages(now, request.Paths)
 	}

@@ -10,16 +10,21 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-// listSites returns the sites that serve destination. The slice is valid until the next call.
+// listSites returns the gateways that serve destination. If that has a site besides its service, they are only those of that site.
+// The slice is valid until the next call.
 func (s *Steering) listSites(destination mesh.Destination) []mesh.SiteID {
 	if destination.Service == 0 {
 		s.singleSite[0] = destination.Site
 		return s.singleSite[:]
 	}
-	if service := s.getService(destination.Service); service != nil {
+	service := s.getService(destination.Service)
+	switch {
+	case service == nil:
+		return nil
+	case destination.Site == 0:
 		return service.Sites
 	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(service.Sites), func(id mesh.SiteID) bool { return !s.config.IsSameSite(id, destination.Site) })
 }
 
 // listServingSites returns the sites of destination that may take new flows of flowPolicy. The caller must not modify the result.
@@ -61,17 +66,6 @@ func (s *Steering) hasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy)
 func (s *Steering) hasLostSite(group *flow.Group) bool {
 	service := s.getService(group.Destination.Service)
 	return service != nil && !slices.Contains(service.Sites, group.Path.Site)
-}
-
-// needsFastFailover reports whether either end of group must notice the loss of the other within a short failover delay.
-func (s *Steering) needsFastFailover(group *flow.Group) bool {
-	for service := range s.config.Services() {
-		if selector.NeedsFastFailover(service.FailoverDelay) &&
-			(service.ID == group.Destination.Service || slices.Contains(service.Sites, s.prober.Site().ID)) {
-			return true
-		}
-	}
-	return false
 }
 
 // findLastRestartTime returns selector.Service.RestartTime.

@@ -115,9 +115,11 @@ func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID) []selector.
 }
 
 func (s *Steering) appendPathStates(states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded ...mesh.Path) []selector.PathState {
+	member := s.describeMember(site)
 	for _, monitor := range s.prober.FindPeer(site).Monitors() {
 		if !slices.Contains(excluded, monitor.Path) && !s.isReplaced(monitor.Path) {
 			states = append(states, s.describeMonitor(now, monitor))
+			states[len(states)-1].Member = member
 		}
 	}
 	return states

@@ -6,10 +6,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const (
@@ -20,50 +22,86 @@ const (
 	virtualIPv4    = "10.50.0.1"
 )
 
-// dataCenter is the network of dataCenterGuide, with sites 1 and 2 as its gateways.
+// dataCenter is the network of dataCenterGuide.
 type dataCenter struct {
 	*testMesh
-	lanSwitch           *namespace // has the port "portN" for the address 10.50.0.N
-	lanHost, routedHost *namespace
-	guide               string
+	members                     []*testSite
+	lanSwitch                   *namespace // has the port "portN" for the address 10.50.0.N
+	router, lanHost, routedHost *namespace
+	guide                       string
 }
 
-// startGatewayPair returns once both gateways have the service, without BIRD and keepalived.
-func startGatewayPair(t *testing.T, hasVirtualAddress bool) (d *dataCenter, router *namespace) {
+// newDataCenter builds the network and starts no program.
+func newDataCenter(tb testing.TB, options meshOptions, members ...mesh.SiteID) *dataCenter {
 	guide, err := os.ReadFile(dataCenterGuide)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
-	removePrefixes := func(inventory *config.InventorySpec) {
-		inventory.Sites[0].Prefixes, inventory.Sites[1].Prefixes, inventory.Services = nil, nil, nil
+	d := &dataCenter{testMesh: newMesh(tb, options), guide: string(guide)}
+	for _, id := range members {
+		d.members = append(d.members, d.sites[id])
 	}
-	d = &dataCenter{testMesh: newMesh(t, meshOptions{editInventory: removePrefixes}), guide: string(guide)}
-	router = d.buildLAN()
+	d.buildLAN()
+	d.applySetting("# in /etc/pathmesh/gateway.yaml on each member", "routes")
+	return d
+}
+
+// applySetting gives each member the value of key in the guide's code block that starts with prefix.
+func (d *dataCenter) applySetting(prefix, key string) {
+	for _, member := range d.members {
+		_, member.settings[key], _ = strings.Cut(d.extractBlock(prefix), key+":")
+	}
+}
+
+// getLANNumber returns the last byte of the address of member.
+func (d *dataCenter) getLANNumber(member *testSite) int {
+	return []int{2, 3, 5}[slices.Index(d.members, member)]
+}
+
+// startGatewayPair returns once sites 1 and 2 are the gateways of one site and have the service, without BIRD and keepalived.
+func startGatewayPair(t *testing.T, hasVirtualAddress bool) *dataCenter {
+	formCluster := func(inventory *config.InventorySpec) {
+		first, second, client := &inventory.Sites[0], &inventory.Sites[1], &inventory.Sites[clientSite-1]
+		inventory.Replicas[1], client.Region = client.Name, second.Region // A replica needs a region of its own.
+		first.Prefixes, second.Prefixes, inventory.Services = nil, nil, nil
+		second.GatewayOf, second.Region = first.Name, ""
+	}
+	d := newDataCenter(t, meshOptions{editInventory: formCluster}, 1, 2)
 	if hasVirtualAddress {
-		_, services, _ := strings.Cut(d.extractBlock("# in /etc/pathmesh/gateway.yaml"), "services:")
-		d.sites[1].settings["services"], d.sites[2].settings["services"] = services, services
+		d.applySetting("# in /etc/pathmesh/gateway.yaml with keepalived", "services")
 	}
 	d.startDaemons()
-	siteNames := strings.NewReplacer("dc-a", "site-1", "dc-b", "site-2", "pathmesh ", "")
-	d.submitEdit(d.client, siteNames.Replace(d.extractBlock("pathmesh service add")))
-	for _, site := range d.sites[1:3] {
+	d.submitEdit(d.client, strings.NewReplacer("sites=dc", "sites=site-1", "pathmesh ", "").Replace(d.extractBlock("pathmesh service add")))
+	for _, site := range d.members {
 		waitUntil(t, "the service at "+site.getName(), func() bool { return d.hasServiceState(site, "") })
 	}
-	return d, router
+	return d
+}
+
+func requireDataCenterPrograms(tb testing.TB) {
+	for _, program := range []string{"bird", "keepalived"} {
+		if _, err := exec.LookPath(program); err != nil {
+			tb.Skipf("the data center guide requires %s: %v", program, err)
+		}
+	}
+}
+
+// startRouting starts BIRD on the router and on each member.
+func (d *dataCenter) startRouting() {
+	d.router.runScript("%s", d.extractBlock("sysctl"))
+	d.startBIRD(d.router, d.directory, d.extractBlock("# /etc/bird/bird.conf on the router"))
+	for _, site := range d.members {
+		birdConfig := strings.ReplaceAll(d.extractBlock("# /etc/bird/bird.conf on dc"), "10.50.0.2", fmt.Sprint("10.50.0.", d.getLANNumber(site)))
+		d.startBIRD(site.gateway, site.directory, birdConfig)
+	}
 }
 
 // startDataCenter returns once one gateway is the VRRP master and the other has drained the service.
 func startDataCenter(t *testing.T) *dataCenter {
-	for _, program := range []string{"bird", "keepalived"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("the data center guide requires %s: %v", program, err)
-		}
-	}
-	d, router := startGatewayPair(t, true)
-	d.startBIRD(router, d.directory, d.extractBlock("# /etc/bird/bird.conf on the router"))
-	for _, site := range d.sites[1:3] {
-		birdConfig := strings.ReplaceAll(d.extractBlock("# /etc/bird/bird.conf on dc-a"), "10.50.0.2", fmt.Sprint("10.50.0.", 1+site.id))
-		d.startBIRD(site.gateway, site.directory, birdConfig)
+	requireDataCenterPrograms(t)
+	d := startGatewayPair(t, true)
+	d.startRouting()
+	for _, site := range d.members {
 		d.startKeepalived(site)
 	}
 	waitUntil(t, "a master, a drained backup, and their routes", func() bool {
@@ -72,25 +110,29 @@ func startDataCenter(t *testing.T) *dataCenter {
 		return master != nil && d.hasServiceState(master, "available") && d.hasServiceState(backup, "draining") &&
 			hasRoute(master) && hasRoute(backup)
 	})
+	d.waitForNextHops(len(d.members))
 	d.waitForPing(d.client.host, routedHostIPv4)
 	return d
 }
 
-// buildLAN replaces the LANs of both gateways with one, and returns its router.
-func (d *dataCenter) buildLAN() (router *namespace) {
-	d.lanSwitch, d.lanHost, d.routedHost, router = newNamespace(d.tb), newNamespace(d.tb), newNamespace(d.tb), newNamespace(d.tb)
+// buildLAN replaces the LANs of the members with one.
+func (d *dataCenter) buildLAN() {
+	d.lanSwitch, d.lanHost, d.routedHost, d.router = newNamespace(d.tb), newNamespace(d.tb), newNamespace(d.tb), newNamespace(d.tb)
 	d.lanSwitch.runScript("ip link add name switch up type bridge mcast_snooping 0")
-	for number, member := range map[int]*namespace{2: d.sites[1].gateway, 3: d.sites[2].gateway, 4: router, 10: d.lanHost} {
+	hostsByNumber := map[int]*namespace{4: d.router, 10: d.lanHost}
+	for _, site := range d.members {
+		hostsByNumber[d.getLANNumber(site)] = site.gateway
+	}
+	for number, member := range hostsByNumber {
 		member.tryScript("ip link delete dev lan")
 		member.connectTo(d.lanSwitch, "lan", fmt.Sprint("port", number))
 		member.runScript("ip address add 10.50.0.%d/24 dev lan", number)
 		d.lanSwitch.runScript("ip link set dev port%d master switch", number)
 	}
 	d.lanHost.runScript("ip route add default via %s", virtualIPv4)
-	router.connectTo(d.routedHost, "servers", "lan")
-	router.runScript("ip address add 10.51.0.1/24 dev servers")
+	d.router.connectTo(d.routedHost, "servers", "lan")
+	d.router.runScript("ip address add 10.51.0.1/24 dev servers")
 	d.routedHost.runScript("ip address add %s/24 dev lan; ip route add default via 10.51.0.1", routedHostIPv4)
-	return router
 }
 
 // extractBlock returns the guide's code block that starts with prefix.

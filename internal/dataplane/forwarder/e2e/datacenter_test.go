@@ -106,7 +106,7 @@ func TestDataCenterSurvivesLossOfGatewayOrItsPort(t *testing.T) {
 
 func TestServiceFollowsItsVirtualAddress(t *testing.T) {
 	t.Parallel()
-	d, _ := startGatewayPair(t, true)
+	d := startGatewayPair(t, true)
 	site := d.sites[1]
 	site.gateway.runScript("ip route add 10.51.0.0/24 via 10.50.0.4")
 	const add, remove = "ip address add " + virtualIPv4 + "/24 dev lan;", "ip address delete " + virtualIPv4 + "/24 dev lan;"
@@ -130,7 +130,7 @@ func TestServiceFollowsItsVirtualAddress(t *testing.T) {
 
 func TestMasterWithoutARouteIsNotReadyWhileTheBackupHasIt(t *testing.T) {
 	t.Parallel()
-	d, _ := startGatewayPair(t, true)
+	d := startGatewayPair(t, true)
 	master, backup := d.sites[1], d.sites[2]
 	master.gateway.runScript("ip address add %s/24 dev lan", virtualIPv4)
 	backup.gateway.runScript("ip route add 10.51.0.0/24 via 10.50.0.4")

@@ -78,7 +78,7 @@ func (m *testMesh) denySource(prefix string, sites ...*testSite) {
 func TestOneWayDenialLetsConnectionsSurviveASwitchover(t *testing.T) {
 	for _, fault := range []string{"switchover", "crash"} {
 		t.Run(fault, func(t *testing.T) {
-			d, _ := startGatewayPair(t, false)
+			d := startGatewayPair(t, false)
 			master, backup := d.sites[1], d.sites[2]
 			for _, site := range d.sites[1:3] {
 				site.gateway.runScript("ip route add 10.51.0.0/24 via 10.50.0.4")

@@ -122,6 +122,8 @@ type echoStream struct {
 	mutex          sync.Mutex
 	roundTrips     []time.Duration // of the first reply to each datagram
 	duplicateCount int
+	lastReplyTime  time.Time
+	longestGap     time.Duration // between two such replies
 }
 
 func (n *namespace) startStream(options streamOptions) *echoStream {
@@ -179,6 +181,10 @@ func (s *echoStream) receiveReplies(connection net.Conn, expectedSize int, start
 				s.duplicateCount++
 			} else {
 				isAnswered[sendTime], s.roundTrips = true, append(s.roundTrips, time.Since(startTime)-sendTime)
+				if len(s.roundTrips) > 1 {
+					s.longestGap = max(s.longestGap, time.Since(s.lastReplyTime))
+				}
+				s.lastReplyTime = time.Now()
 			}
 			s.mutex.Unlock()
 		}
@@ -191,6 +197,12 @@ func (s *echoStream) countReplies() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.roundTrips)
+}
+
+func (s *echoStream) getLongestGap() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.longestGap
 }
 
 type streamResult struct {

@@ -1,0 +1,19 @@
+package gateway
+
+import "pathmesh.example/pathmesh/internal/mesh"
+
+// YieldsToOtherMembers reports whether the site has other gateways, and every uplink of this one is down or drained.
+// The LAN's router should then send it no packets.
+func (g *Gateway) YieldsToOtherMembers() bool {
+	site := g.prober.Site()
+	if site.ClusterID() == 0 {
+		return false
+	}
+	status := g.prober.UplinkStatus()
+	for index := range mesh.UplinkIndex(len(site.Uplinks)) {
+		if site.Uplink(index) != nil && !(status.Down | status.Drained).Contains(index) {
+			return false
+		}
+	}
+	return true
+}
