@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -34,6 +35,9 @@ const (
 func (c *Cluster) createGateways() (err error) {
 	inventory := c.scenario.BuildInventory(c.network.AddressPlan().GetInventoryEndpoint)
 	if c.packets != nil {
+		if topology := c.scenario.Topology; topology.CountSites() < len(topology.Sites) {
+			return errors.New("the data plane \"packets\" gives each gateway a LAN of its own, so it cannot run a site with further gateways")
+		}
 		packets.AddPrefixes(&inventory)
 	}
 	level := config.MaxFeatureLevel

@@ -44,6 +44,7 @@ func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 		s.drawClockDrifts,
 		s.addReplicas,
 		func() error { return addEach("services", file.Services, s.addService) },
+		s.addClusterServices,
 		s.addPolicies,
 		func() error { return addEach("traffic", file.Traffic, s.addTrafficClass) },
 		s.checkFlowCount,

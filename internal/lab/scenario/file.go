@@ -90,6 +90,8 @@ type siteSpec struct {
 	Profile string `json:"profile"`
 	Relay   bool   `json:"relay,omitzero"`
 	Cores   *int   `json:"cores,omitzero"`
+
+	Gateways []gatewaySpec `json:"gateways,omitzero"`
 }
 
 type serviceSpec struct {

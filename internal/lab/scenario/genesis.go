@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -46,6 +47,9 @@ func (s *Scenario) BuildInventory(getEndpoint func(UplinkID) netip.AddrPort) con
 	for _, service := range s.file.Services {
 		inventory.Services = append(inventory.Services, service.toInventorySpec())
 	}
+	for _, service := range s.Topology.Services[len(s.file.Services):] {
+		inventory.Services = append(inventory.Services, config.ServiceSpec{Name: service.Name, Sites: []string{s.Topology.Site(service.Sites[0]).Name}})
+	}
 	return inventory
 }
 
@@ -65,7 +69,9 @@ func (s *Scenario) buildSiteSpec(site *Site, getEndpoint func(UplinkID) netip.Ad
 		Relay:     site.Relay,
 		PublicKey: s.SiteKey(site.ID).Public(),
 	}
-	if s.MayAnnounce(site.ID) {
+	if site.IsFurtherGateway() {
+		spec.GatewayOf = s.Topology.Site(site.Members[0]).Name
+	} else if slices.ContainsFunc(s.Topology.ListGateways(site.ID), s.MayAnnounce) {
 		spec.PermittedPrefixes = PermittedRanges
 	}
 	for index, uplink := range site.Uplinks {

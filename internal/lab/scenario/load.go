@@ -36,12 +36,12 @@ type Options struct {
 
 // Load expands the scenario file at nameOrPath or, if there is no such file, the built-in scenario of that name.
 func Load(nameOrPath string, options Options) (*Scenario, error) {
-	if nameOrPath == RandomName {
-		data, err := encodeFile(generateFile(yamlfile.GetOrDefault(options.Seed, defaultSeed), !options.OmitsRandomRoutes))
+	if hasClusters := nameOrPath == RandomClustersName; hasClusters || nameOrPath == RandomName {
+		data, err := encodeFile(generateFile(yamlfile.GetOrDefault(options.Seed, defaultSeed), !options.OmitsRandomRoutes, hasClusters))
 		if err != nil {
 			return nil, err
 		}
-		return Parse(RandomName, data, options)
+		return Parse(nameOrPath, data, options)
 	}
 	document, err := findDocument(nameOrPath, nameOrPath)
 	if err != nil {
@@ -70,7 +70,7 @@ func ListBuiltinNames() []string {
 	for index, name := range names {
 		names[index] = strings.TrimSuffix(name, fileExtension)
 	}
-	names = append(names, RandomName)
+	names = append(names, RandomName, RandomClustersName)
 	slices.Sort(names)
 	return names
 }

@@ -29,7 +29,7 @@ type fileGenerator struct {
 }
 
 // generateFile returns a scenario of 12 to 47 sites with overlapping faults of every kind.
-func generateFile(seed uint64, hasRoutes bool) *fileSpec {
+func generateFile(seed uint64, hasRoutes, hasClusters bool) *fileSpec {
 	g := &fileGenerator{
 		random: (&Scenario{Seed: seed}).NewRandom("random scenario", 0),
 		file:   fileSpec{Name: RandomName, Seed: seed, Warmup: randomWarmup, Duration: randomDuration},
@@ -43,7 +43,10 @@ func generateFile(seed uint64, hasRoutes bool) *fileSpec {
 	g.addTraffic()
 	g.addEvents()
 	g.addHealedPeriod()
-	if hasRoutes {
+	if hasClusters {
+		g.file.Name = RandomClustersName
+		g.addClusters()
+	} else if hasRoutes {
 		g.addRouteEvents()
 	}
 	return &g.file

@@ -8,7 +8,7 @@ import (
 
 func TestRandomRoutesChangeNothingElse(t *testing.T) {
 	for seed := range uint64(20) {
-		with, without := generateFile(seed, true), generateFile(seed, false)
+		with, without := generateFile(seed, true, false), generateFile(seed, false, false)
 		if with.Events = with.Events[:len(without.Events)]; !reflect.DeepEqual(with, without) {
 			t.Errorf("seed %d: the route events have changed the rest of the scenario", seed)
 		}

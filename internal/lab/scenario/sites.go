@@ -45,7 +45,7 @@ func (s *Scenario) addSites() error {
 		return err
 	}
 	assignPeers(s.Topology, s.file.Peers, s.NewRandom("peers", 0))
-	return nil
+	return s.addFurtherGateways(profiles)
 }
 
 func (s *Scenario) resolveProfile(spec *profileSpec) (profile, error) {

@@ -17,7 +17,7 @@ type Topology struct {
 	Carriers   []Carrier
 	Trunks     []Trunk // one per region and carrier; see TrunkIndex
 	Peerings   []Peering
-	Sites      []Site // Sites[i].ID is i+1; the named sites come first
+	Sites      []Site // Sites[i].ID is i+1; the named sites come first, and their further gateways last
 	Replicas   []mesh.SiteID
 	Services   []Service // Services[i].ID is i+1
 	QueueDelay time.Duration
@@ -57,6 +57,9 @@ type Site struct {
 	CoreCount int
 	Uplinks   []Uplink
 	Peers     []mesh.SiteID // sorted; the relation is symmetric
+	// Members are all gateways of its site, and ClusterService stands for them. Both are zero if it is the only one.
+	Members        []mesh.SiteID
+	ClusterService mesh.ServiceID
 	// ClockDrift is the fraction by which the site's clock runs fast, or slow if it is negative.
 	ClockDrift float64
 }

@@ -36,7 +36,9 @@ func (s *Scenario) addTrafficClass(spec *trafficSpec) error {
 	if spec.Stop != nil {
 		class.Stop = s.Warmup + spec.Stop.Duration()
 	}
-	sites = slices.DeleteFunc(sites, func(site mesh.SiteID) bool { return !s.hasDestination(site, target) })
+	sites = slices.DeleteFunc(sites, func(site mesh.SiteID) bool {
+		return s.Topology.Site(site).IsFurtherGateway() || !s.hasDestination(site, target)
+	})
 	for index, weight := range drawZipfWeights(random, len(sites), spec.SourceZipf) {
 		class.Sources = append(class.Sources, TrafficSource{Site: sites[index], FlowsPerSecond: *spec.FlowsPerSecond * weight})
 	}
@@ -98,9 +100,12 @@ func (s *Scenario) resolveTarget(spec *targetSpec) (TrafficTarget, error) {
 		index, err = s.names.services.findIndex("service", spec.Service)
 		target.Destination.Service = mesh.ServiceID(index + 1)
 	case spec.Site != "":
-		target.Destination.Site, err = s.findSite("site", spec.Site)
+		if target.Destination.Site, err = s.findSite("site", spec.Site); err == nil {
+			target.Destination = s.Topology.GetSiteDestination(target.Destination.Site)
+		}
 	case spec.Region != "":
 		target.RegionSites, err = s.filterSites(&siteSelector{Region: spec.Region})
+		target.RegionSites = slices.DeleteFunc(target.RegionSites, func(site mesh.SiteID) bool { return s.Topology.Site(site).IsFurtherGateway() })
 	}
 	return target, err
 }

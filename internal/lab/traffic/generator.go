@@ -54,7 +54,7 @@ func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
 		start := siteStartTime + drawEarlyTime(random, s, maxActivationPeriod)
 		generator.initialFlows = append(generator.initialFlows, Flow{
 			Policy:      policy.DefaultName,
-			Destination: mesh.Destination{Site: peer},
+			Destination: s.Topology.GetSiteDestination(peer),
 			Rate:        activationFlowRate,
 			Start:       start,
 			End:         start + activationFlowDuration,

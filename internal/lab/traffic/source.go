@@ -19,7 +19,7 @@ type classSource struct {
 	class          *scenario.TrafficClass
 	random         *rand.Rand
 	site           mesh.SiteID
-	siteCount      int
+	topology       *scenario.Topology
 	isTransaction  bool
 	flowsPerSecond float64
 	targetSites    []mesh.SiteID // the destinations of a peers or region target
@@ -39,7 +39,7 @@ func newClassSource(s *scenario.Scenario, classIndex int, site mesh.SiteID, site
 		random:         s.NewRandom("flows of class "+strconv.Itoa(classIndex), int(site)),
 		site:           site,
 		isTransaction:  s.GetPattern(class.Pattern).IsTransaction,
-		siteCount:      len(s.Topology.Sites),
+		topology:       s.Topology,
 		flowsPerSecond: class.Sources[sourceIndex].FlowsPerSecond,
 	}
 	switch {
@@ -109,13 +109,13 @@ func (c *classSource) drawFlow(start time.Duration) Flow {
 func (c *classSource) drawDestination() mesh.Destination {
 	switch {
 	case c.targetSites != nil:
-		return mesh.Destination{Site: c.targetSites[c.random.IntN(len(c.targetSites))]}
+		return c.topology.GetSiteDestination(c.targetSites[c.random.IntN(len(c.targetSites))])
 	case c.class.Target.Any:
-		site := mesh.SiteID(1 + c.random.IntN(c.siteCount-1))
+		site := mesh.SiteID(1 + c.random.IntN(c.topology.CountSites()-1))
 		if site >= c.site {
 			site++
 		}
-		return mesh.Destination{Site: site}
+		return c.topology.GetSiteDestination(site)
 	}
 	return c.class.Target.Destination
 }
