@@ -43,6 +43,19 @@ func (c *checker) listDeliveringPaths(flow *flowLog, site mesh.SiteID, interval 
 	}
 }
 
+// listPathsToSite is listDeliveringPaths for all gateways of the site that has the one with id.
+func (c *checker) listPathsToSite(flow *flowLog, id mesh.SiteID, interval history.Interval) iter.Seq2[mesh.Path, history.Interval] {
+	return func(yield func(mesh.Path, history.Interval) bool) {
+		for _, member := range c.model.Topology.ListGateways(id) {
+			for path, period := range c.listDeliveringPaths(flow, member, interval) {
+				if !yield(path, period) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func newAlternativeRoute(source mesh.SiteID, path mesh.Path) groundtruth.Route {
 	return groundtruth.Route{Source: source, Forward: path, Return: path, OpensNAT: true}
 }

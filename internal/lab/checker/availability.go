@@ -82,7 +82,7 @@ func (c *checker) findOpenPath(
 				continue
 			}
 			waitTime := maxDetectionTime
-			if service := flow.Destination.Service; service != 0 && lastSite != 0 && site != lastSite {
+			if service := flow.Destination.Service; service != 0 && lastSite != 0 && !c.model.Topology.IsSameSite(site, lastSite) {
 				waitTime = max(waitTime, c.model.Topology.Services[service-1].FailoverDelay)
 			}
 			for path, period := range c.listDeliveringPaths(flow, site, serving) {

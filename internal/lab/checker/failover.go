@@ -81,7 +81,7 @@ func (c *checker) findMissedAlternative(
 		return mesh.Path{}, history.Interval{}, false
 	}
 	for _, part := range c.listPolicyPeriods(flow, outage) {
-		for alternative, period := range c.listDeliveringPaths(flow, site, part) {
+		for alternative, period := range c.listPathsToSite(flow, site, part) {
 			elapsedTime := c.measureFailoverTime(flow.Source, period) - allowance - c.getTolerance()
 			if elapsedTime > maxFailoverTime &&
 				elapsedTime > slowFailoverBase+c.model.FindMaxLatency(newAlternativeRoute(flow.Source, alternative), period)*3/2 {

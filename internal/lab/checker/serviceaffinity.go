@@ -24,7 +24,7 @@ func (c *checker) checkServiceAffinity(flow *flowLog) {
 			continue
 		}
 		c.countCheck(&c.ServiceAffinity, change.Time)
-		if change.To.Site == change.From.Site {
+		if c.model.Topology.IsSameSite(change.From.Site, change.To.Site) {
 			continue
 		}
 		// As for P5, a move may follow its cause by up to failureLookback.
@@ -42,7 +42,7 @@ func (c *checker) checkServiceAffinity(flow *flowLog) {
 // listOutages returns, in order, the maximal parts of interval in which no permitted path of flow to site delivered.
 func (c *checker) listOutages(flow *flowLog, site mesh.SiteID, interval history.Interval) []history.Interval {
 	var periods, outages []history.Interval
-	for path, period := range c.listDeliveringPaths(flow, site, interval) {
+	for path, period := range c.listPathsToSite(flow, site, interval) {
 		// A period that is shorter than the round trip completes none.
 		if period.Length() >= c.model.MeasureRoute(newAlternativeRoute(flow.Source, path), period.Start).Latency() {
 			periods = append(periods, period)

@@ -68,14 +68,14 @@ func (e flowEvaluator) classifyBreach(
 	}
 	// Another site of a service counts if it could meet the SLA when the source chose a site that could not.
 	chosenSite := state.Owner.Path.Site
-	didChoiceMeetSLA := e.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA
+	didChoiceMeetSLA := e.getSiteAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA
 	pinned := e.findAlternatives(flow, instant, func(site mesh.SiteID) bool {
-		return site == chosenSite || !didChoiceMeetSLA && e.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA
+		return e.Topology.IsSameSite(site, chosenSite) || !didChoiceMeetSLA && e.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA
 	})
 	switch {
 	case pinned.meetsSLA || flow.Destination.Service == 0:
 		return avoidable, true, scenario.Forever
-	case e.getAvailability(flow, chosenSite, instant).delivers:
+	case e.getSiteAvailability(flow, chosenSite, instant).delivers:
 		return unavoidable, true, scenario.Forever
 	}
 	if failoverTime := e.findFailoverTime(flow, chosenSite, instant); instant < failoverTime {
@@ -90,7 +90,7 @@ func (e flowEvaluator) findFailoverTime(flow *evaluatedFlow, site mesh.SiteID, i
 	delay := e.Topology.Service(flow.Destination.Service).FailoverDelay
 	deliveryEnd := instant - delay
 	for part := range e.SplitByEpoch(history.Interval{Start: instant - delay, End: instant}) {
-		if e.getAvailability(flow, site, part.Start).delivers {
+		if e.getSiteAvailability(flow, site, part.Start).delivers {
 			deliveryEnd = part.End
 		}
 	}
@@ -111,6 +111,11 @@ func (e flowEvaluator) findAlternatives(flow *evaluatedFlow, instant time.Durati
 		}
 	}
 	return result
+}
+
+// getSiteAvailability is getAvailability for all gateways of the site that has the one with id.
+func (e flowEvaluator) getSiteAvailability(flow *evaluatedFlow, id mesh.SiteID, instant time.Duration) availability {
+	return e.findAlternatives(flow, instant, func(site mesh.SiteID) bool { return e.Topology.IsSameSite(site, id) })
 }
 
 func (e flowEvaluator) getAvailability(flow *evaluatedFlow, site mesh.SiteID, instant time.Duration) availability {

@@ -126,7 +126,7 @@ func (a *analysis) measureCostRatio(snapshot groundtruth.Snapshot, sample costSa
 		return 0, false
 	}
 	flowPolicy, _ := a.GetPolicy(flow.Policy, sample.instant)
-	best := a.findBestPath(snapshot, flow.Source, flowPolicy, state.Owner.Path.Site)
+	best := a.findBestPath(snapshot, flow.Source, flowPolicy, a.Topology.ListGateways(state.Owner.Path.Site)...)
 	if flow.Destination.Service != 0 {
 		otherSites := a.ListDestinationSites(flow.Destination)
 		if best.exists() {

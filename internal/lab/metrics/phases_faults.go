@@ -110,7 +110,7 @@ func (a *analysis) describeMove(
 		Interval: history.Interval{Start: fault.Start, End: moveTime}, site: flow.Source,
 		limit: a.HealthyNetwork.MeasurePath(flow.Source, from.Path, underlay.EmptyQueues).Reverse.Delay,
 	}
-	changesSite := to.Site != from.Path.Site && flow.Destination.Service != 0
+	changesSite := !a.Topology.IsSameSite(from.Path.Site, to.Site) && flow.Destination.Service != 0
 	if changesSite {
 		move.limit += a.Topology.Service(flow.Destination.Service).FailoverDelay
 	}
