@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const historyTimeLayout = time.DateTime
@@ -40,6 +42,8 @@ func writeQualityHistory(output *textOutput, address string, history *pathmeshv1
 	writeSection(output, "Events", history.Events, []string{"TIME", "EVENT", "DETAILS"}, formatRecordedEvent)
 	uplinkHeadings := slices.Concat([]string{"UPLINK", "PERIOD"}, summaryHeadings, []string{"PEAK LOAD"})
 	writeSection(output, "Uplinks: mean (worst)", history.Uplinks, uplinkHeadings, formatUplinkHistory)
+	writeSection(output, "Traffic by host", history.HostTraffic, []string{"UPLINK", "HOST", "SENT", "RECEIVED"}, formatTraffic)
+	writeSection(output, "Traffic by policy", history.PolicyTraffic, []string{"UPLINK", "POLICY", "SENT", "RECEIVED"}, formatTraffic)
 	writeSection(output, "Paths: mean (worst)", history.Paths, append([]string{"PATH"}, summaryHeadings...), formatPathHistory)
 	if lists := history.TruncatedLists; len(lists) > 0 {
 		output.writeLinef("")
@@ -95,6 +99,9 @@ func writeFlowExplanations(output *textOutput, address string, history *pathmesh
 
 func writeStayExplanation(output *textOutput, stay *pathmeshv1.Stay) {
 	subject := fmt.Sprintf("  %s on %s", formatPeriod(stay.Period), appendSecondPath(stay.Path.Format(), stay.SecondPath))
+	if stay.FlowCount > 1 {
+		subject += fmt.Sprintf(", up to %d flows a minute from different ports", stay.FlowCount)
+	}
 	if incident := stay.OutOfSla; incident != nil {
 		output.writeLinef("%s: out of SLA for %s", subject, formatSeconds(float64(incident.Seconds)))
 		writeIncident(output, stay.Path, incident)
@@ -197,6 +204,11 @@ func formatRecordedEvent(event *pathmeshv1.RecordedEvent) []string {
 func formatUplinkHistory(row *pathmeshv1.UplinkHistory) []string {
 	peakLoad := formatRoundedRate(row.PeakFlowRateBps)
 	return slices.Concat([]string{row.Uplink, formatPeriod(row.Period)}, formatSummary(row.Quality), []string{peakLoad})
+}
+
+func formatTraffic(row *pathmeshv1.Traffic) []string {
+	user := cmp.Or(appendQualifier(row.Host, row.Segment, row.Segment != ""), row.Policy, "(others)")
+	return []string{row.Uplink, user, units.Size(row.SentBytes).FormatRounded(), units.Size(row.ReceivedBytes).FormatRounded()}
 }
 
 func formatPathHistory(row *pathmeshv1.PathHistory) []string {

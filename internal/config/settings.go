@@ -28,6 +28,7 @@ type Settings struct {
 	LogLevel            string            `json:"log_level,omitempty" level:"5"`
 	LogFormat           string            `json:"log_format,omitempty" level:"5"`
 	HTTPListen          string            `json:"http_listen,omitempty" level:"5"`
+	IPFIXCollector      string            `json:"ipfix_collector,omitempty" level:"5"`
 	TickInterval        *units.Duration   `json:"tick_interval,omitempty" level:"5"`
 	IdleProbeInterval   *units.Duration   `json:"idle_probe_interval,omitempty" level:"5"`
 	Grants              *bool             `json:"grants,omitempty" level:"5"`
@@ -63,7 +64,7 @@ func (s Settings) Normalize() (Settings, error) {
 	s.LogLevel, s.LogFormat, s.HTTPListen = normalizeKeyword(s.LogLevel), normalizeKeyword(s.LogFormat), normalizeKeyword(s.HTTPListen)
 	s.Forwarder.DSCP = append([]DSCPRule(nil), s.Forwarder.DSCP...)
 	err := cmp.Or(
-		s.validateKeywords(),
+		s.validateKeywords(), s.normalizeCollector(),
 		validateInterval("tick_interval", s.TickInterval, CheckTickInterval),
 		validateInterval("idle_probe_interval", s.IdleProbeInterval, CheckIdleProbeInterval),
 		s.Routes.normalize(), s.Forwarder.validate(), s.normalizeServices())

@@ -48,5 +48,5 @@ func (d *daemon) openConnectionMemory() (conntrack.Options, error) {
 		}
 	})
 	cookieKey, err := hkdf.Key(sha256.New, d.key[:], nil, "pathmesh connection cookie", sha256.Size)
-	return conntrack.Options{Memory: memory, Capacity: capacity, CookieKey: cookieKey, HasLostState: !memory.IsRestored()}, err
+	return conntrack.Options{Memory: memory, Capacity: capacity, CookieKey: cookieKey, HasLostState: !memory.IsRestored(), ReportsUsage: true}, err
 }

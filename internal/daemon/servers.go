@@ -24,7 +24,7 @@ type pageSource struct {
 func (d *daemon) startServers() error {
 	copies := apiserver.NewCopyAccounting(d.loop, d.forwarderCopies)
 	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems, History: d.openHistory(), Copies: copies}
-	host.Settings = d.live
+	host.Settings, host.Traffic = d.live, d.reportUsage()
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
 	d.addCleanup(statusService.CloseHistory)
 	statusService.SetPathMTUs(d.pathMTUs)

@@ -135,8 +135,12 @@ type GetHistoryResponse struct {
 	IncompleteLists []string `protobuf:"bytes,10,rep,name=incomplete_lists,json=incompleteLists,proto3" json:"incomplete_lists,omitempty"`
 	// The lists that the limit cut.
 	TruncatedLists []string `protobuf:"bytes,11,rep,name=truncated_lists,json=truncatedLists,proto3" json:"truncated_lists,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the forwarder passed in the minutes that the period touches, by uplink, largest first. Each list covers all of it.
+	// A request with a site has neither, one with an address no policies, and one with a policy no hosts.
+	HostTraffic   []*Traffic `protobuf:"bytes,12,rep,name=host_traffic,json=hostTraffic,proto3" json:"host_traffic,omitempty"`
+	PolicyTraffic []*Traffic `protobuf:"bytes,13,rep,name=policy_traffic,json=policyTraffic,proto3" json:"policy_traffic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -246,6 +250,107 @@ func (x *GetHistoryResponse) GetTruncatedLists() []string {
 	return nil
 }
 
+func (x *GetHistoryResponse) GetHostTraffic() []*Traffic {
+	if x != nil {
+		return x.HostTraffic
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetPolicyTraffic() []*Traffic {
+	if x != nil {
+		return x.PolicyTraffic
+	}
+	return nil
+}
+
+// The IP packets of a local host or of a policy on one uplink, without the tunnel's overhead.
+// An entry with neither stands for the rest: only the ten largest of each minute are recorded, and the limit applies to each uplink.
+type Traffic struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Uplink string                 `protobuf:"bytes,1,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	Host   string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// That of the host, or empty for the default one.
+	Segment       string `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	Policy        string `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	SentBytes     uint64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	ReceivedBytes uint64 `protobuf:"varint,6,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_pathmesh_v1_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Traffic) GetUplink() string {
+	if x != nil {
+		return x.Uplink
+	}
+	return ""
+}
+
+func (x *Traffic) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Traffic) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *Traffic) GetPolicy() string {
+	if x != nil {
+		return x.Policy
+	}
+	return ""
+}
+
+func (x *Traffic) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
 type Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartTime     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
@@ -256,7 +361,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +373,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +386,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Period) GetStartTime() *timestamppb.Timestamp {
@@ -310,7 +415,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +427,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +440,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Quality) GetLatencyMs() float64 {
@@ -372,7 +477,7 @@ type QualitySummary struct {
 
 func (x *QualitySummary) Reset() {
 	*x = QualitySummary{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +489,7 @@ func (x *QualitySummary) String() string {
 func (*QualitySummary) ProtoMessage() {}
 
 func (x *QualitySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +502,7 @@ func (x *QualitySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualitySummary.ProtoReflect.Descriptor instead.
 func (*QualitySummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QualitySummary) GetMean() *Quality {
@@ -439,7 +544,7 @@ type Stay struct {
 	// A single flow has a tuple, as this site sends it, or else an ID.
 	Tuple  *FiveTuple `protobuf:"bytes,5,opt,name=tuple,proto3" json:"tuple,omitempty"`
 	FlowId uint64     `protobuf:"varint,6,opt,name=flow_id,json=flowId,proto3" json:"flow_id,omitempty"`
-	// The most flows at one time.
+	// The most flows at one time. A tuple whose client has the port 0 stands for several flows, and this is the most that one minute sampled.
 	FlowCount uint32 `protobuf:"varint,7,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	// Absent if no sample broke the SLA.
 	OutOfSla *OutOfSLA `protobuf:"bytes,8,opt,name=out_of_sla,json=outOfSla,proto3" json:"out_of_sla,omitempty"`
@@ -453,7 +558,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +570,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +583,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stay) GetPeriod() *Period {
@@ -575,7 +680,7 @@ type OutOfSLA struct {
 
 func (x *OutOfSLA) Reset() {
 	*x = OutOfSLA{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +692,7 @@ func (x *OutOfSLA) String() string {
 func (*OutOfSLA) ProtoMessage() {}
 
 func (x *OutOfSLA) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +705,7 @@ func (x *OutOfSLA) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutOfSLA.ProtoReflect.Descriptor instead.
 func (*OutOfSLA) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutOfSLA) GetPeriod() *Period {
@@ -687,7 +792,7 @@ type RecordedMove struct {
 
 func (x *RecordedMove) Reset() {
 	*x = RecordedMove{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +804,7 @@ func (x *RecordedMove) String() string {
 func (*RecordedMove) ProtoMessage() {}
 
 func (x *RecordedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +817,7 @@ func (x *RecordedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedMove.ProtoReflect.Descriptor instead.
 func (*RecordedMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordedMove) GetTime() *timestamppb.Timestamp {
@@ -804,7 +909,7 @@ type RecordedEvent struct {
 
 func (x *RecordedEvent) Reset() {
 	*x = RecordedEvent{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +921,7 @@ func (x *RecordedEvent) String() string {
 func (*RecordedEvent) ProtoMessage() {}
 
 func (x *RecordedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +934,7 @@ func (x *RecordedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedEvent.ProtoReflect.Descriptor instead.
 func (*RecordedEvent) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordedEvent) GetTime() *timestamppb.Timestamp {
@@ -866,7 +971,7 @@ type UplinkHistory struct {
 
 func (x *UplinkHistory) Reset() {
 	*x = UplinkHistory{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +983,7 @@ func (x *UplinkHistory) String() string {
 func (*UplinkHistory) ProtoMessage() {}
 
 func (x *UplinkHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +996,7 @@ func (x *UplinkHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkHistory.ProtoReflect.Descriptor instead.
 func (*UplinkHistory) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UplinkHistory) GetUplink() string {
@@ -932,7 +1037,7 @@ type PathHistory struct {
 
 func (x *PathHistory) Reset() {
 	*x = PathHistory{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1049,7 @@ func (x *PathHistory) String() string {
 func (*PathHistory) ProtoMessage() {}
 
 func (x *PathHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1062,7 @@ func (x *PathHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathHistory.ProtoReflect.Descriptor instead.
 func (*PathHistory) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PathHistory) GetPath() *Path {
@@ -988,7 +1093,7 @@ type QualitySample struct {
 
 func (x *QualitySample) Reset() {
 	*x = QualitySample{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1105,7 @@ func (x *QualitySample) String() string {
 func (*QualitySample) ProtoMessage() {}
 
 func (x *QualitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1118,7 @@ func (x *QualitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualitySample.ProtoReflect.Descriptor instead.
 func (*QualitySample) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QualitySample) GetTime() *timestamppb.Timestamp {
@@ -1049,7 +1154,7 @@ type ListPathSamplesRequest struct {
 
 func (x *ListPathSamplesRequest) Reset() {
 	*x = ListPathSamplesRequest{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1166,7 @@ func (x *ListPathSamplesRequest) String() string {
 func (*ListPathSamplesRequest) ProtoMessage() {}
 
 func (x *ListPathSamplesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1179,7 @@ func (x *ListPathSamplesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathSamplesRequest.ProtoReflect.Descriptor instead.
 func (*ListPathSamplesRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPathSamplesRequest) GetSite() string {
@@ -1102,7 +1207,7 @@ type ListPathSamplesResponse struct {
 
 func (x *ListPathSamplesResponse) Reset() {
 	*x = ListPathSamplesResponse{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1219,7 @@ func (x *ListPathSamplesResponse) String() string {
 func (*ListPathSamplesResponse) ProtoMessage() {}
 
 func (x *ListPathSamplesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1232,7 @@ func (x *ListPathSamplesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathSamplesResponse.ProtoReflect.Descriptor instead.
 func (*ListPathSamplesResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListPathSamplesResponse) GetPaths() []*PathSamples {
@@ -1155,7 +1260,7 @@ type PathSamples struct {
 
 func (x *PathSamples) Reset() {
 	*x = PathSamples{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1272,7 @@ func (x *PathSamples) String() string {
 func (*PathSamples) ProtoMessage() {}
 
 func (x *PathSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1285,7 @@ func (x *PathSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathSamples.ProtoReflect.Descriptor instead.
 func (*PathSamples) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PathSamples) GetPath() *Path {
@@ -1212,7 +1317,7 @@ type PolicyStatus struct {
 
 func (x *PolicyStatus) Reset() {
 	*x = PolicyStatus{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1329,7 @@ func (x *PolicyStatus) String() string {
 func (*PolicyStatus) ProtoMessage() {}
 
 func (x *PolicyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1342,7 @@ func (x *PolicyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyStatus.ProtoReflect.Descriptor instead.
 func (*PolicyStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PolicyStatus) GetName() string {
@@ -1289,7 +1394,7 @@ type SLABreach struct {
 
 func (x *SLABreach) Reset() {
 	*x = SLABreach{}
-	mi := &file_pathmesh_v1_history_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1406,7 @@ func (x *SLABreach) String() string {
 func (*SLABreach) ProtoMessage() {}
 
 func (x *SLABreach) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_history_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1419,7 @@ func (x *SLABreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SLABreach.ProtoReflect.Descriptor instead.
 func (*SLABreach) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SLABreach) GetPolicy() string {
@@ -1392,7 +1497,7 @@ const file_pathmesh_v1_history_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xf5\x03\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xeb\x04\n" +
 	"\x12GetHistoryResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\x06period\x18\x02 \x01(\v2\x13.pathmesh.v1.PeriodR\x06period\x12'\n" +
@@ -1405,7 +1510,17 @@ const file_pathmesh_v1_history_proto_rawDesc = "" +
 	"\x04gaps\x18\t \x03(\v2\x13.pathmesh.v1.PeriodR\x04gaps\x12)\n" +
 	"\x10incomplete_lists\x18\n" +
 	" \x03(\tR\x0fincompleteLists\x12'\n" +
-	"\x0ftruncated_lists\x18\v \x03(\tR\x0etruncatedLists\"z\n" +
+	"\x0ftruncated_lists\x18\v \x03(\tR\x0etruncatedLists\x127\n" +
+	"\fhost_traffic\x18\f \x03(\v2\x14.pathmesh.v1.TrafficR\vhostTraffic\x12;\n" +
+	"\x0epolicy_traffic\x18\r \x03(\v2\x14.pathmesh.v1.TrafficR\rpolicyTraffic\"\xad\x01\n" +
+	"\aTraffic\x12\x16\n" +
+	"\x06uplink\x18\x01 \x01(\tR\x06uplink\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
+	"\asegment\x18\x03 \x01(\tR\asegment\x12\x16\n" +
+	"\x06policy\x18\x04 \x01(\tR\x06policy\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x05 \x01(\x04R\tsentBytes\x12%\n" +
+	"\x0ereceived_bytes\x18\x06 \x01(\x04R\rreceivedBytes\"z\n" +
 	"\x06Period\x129\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
@@ -1518,78 +1633,81 @@ func file_pathmesh_v1_history_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_history_proto_rawDescData
 }
 
-var file_pathmesh_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_pathmesh_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_pathmesh_v1_history_proto_goTypes = []any{
 	(*GetHistoryRequest)(nil),       // 0: pathmesh.v1.GetHistoryRequest
 	(*GetHistoryResponse)(nil),      // 1: pathmesh.v1.GetHistoryResponse
-	(*Period)(nil),                  // 2: pathmesh.v1.Period
-	(*Quality)(nil),                 // 3: pathmesh.v1.Quality
-	(*QualitySummary)(nil),          // 4: pathmesh.v1.QualitySummary
-	(*Stay)(nil),                    // 5: pathmesh.v1.Stay
-	(*OutOfSLA)(nil),                // 6: pathmesh.v1.OutOfSLA
-	(*RecordedMove)(nil),            // 7: pathmesh.v1.RecordedMove
-	(*RecordedEvent)(nil),           // 8: pathmesh.v1.RecordedEvent
-	(*UplinkHistory)(nil),           // 9: pathmesh.v1.UplinkHistory
-	(*PathHistory)(nil),             // 10: pathmesh.v1.PathHistory
-	(*QualitySample)(nil),           // 11: pathmesh.v1.QualitySample
-	(*ListPathSamplesRequest)(nil),  // 12: pathmesh.v1.ListPathSamplesRequest
-	(*ListPathSamplesResponse)(nil), // 13: pathmesh.v1.ListPathSamplesResponse
-	(*PathSamples)(nil),             // 14: pathmesh.v1.PathSamples
-	(*PolicyStatus)(nil),            // 15: pathmesh.v1.PolicyStatus
-	(*SLABreach)(nil),               // 16: pathmesh.v1.SLABreach
-	(*timestamppb.Timestamp)(nil),   // 17: google.protobuf.Timestamp
-	(*Path)(nil),                    // 18: pathmesh.v1.Path
-	(*FiveTuple)(nil),               // 19: pathmesh.v1.FiveTuple
+	(*Traffic)(nil),                 // 2: pathmesh.v1.Traffic
+	(*Period)(nil),                  // 3: pathmesh.v1.Period
+	(*Quality)(nil),                 // 4: pathmesh.v1.Quality
+	(*QualitySummary)(nil),          // 5: pathmesh.v1.QualitySummary
+	(*Stay)(nil),                    // 6: pathmesh.v1.Stay
+	(*OutOfSLA)(nil),                // 7: pathmesh.v1.OutOfSLA
+	(*RecordedMove)(nil),            // 8: pathmesh.v1.RecordedMove
+	(*RecordedEvent)(nil),           // 9: pathmesh.v1.RecordedEvent
+	(*UplinkHistory)(nil),           // 10: pathmesh.v1.UplinkHistory
+	(*PathHistory)(nil),             // 11: pathmesh.v1.PathHistory
+	(*QualitySample)(nil),           // 12: pathmesh.v1.QualitySample
+	(*ListPathSamplesRequest)(nil),  // 13: pathmesh.v1.ListPathSamplesRequest
+	(*ListPathSamplesResponse)(nil), // 14: pathmesh.v1.ListPathSamplesResponse
+	(*PathSamples)(nil),             // 15: pathmesh.v1.PathSamples
+	(*PolicyStatus)(nil),            // 16: pathmesh.v1.PolicyStatus
+	(*SLABreach)(nil),               // 17: pathmesh.v1.SLABreach
+	(*timestamppb.Timestamp)(nil),   // 18: google.protobuf.Timestamp
+	(*Path)(nil),                    // 19: pathmesh.v1.Path
+	(*FiveTuple)(nil),               // 20: pathmesh.v1.FiveTuple
 }
 var file_pathmesh_v1_history_proto_depIdxs = []int32{
-	17, // 0: pathmesh.v1.GetHistoryRequest.start_time:type_name -> google.protobuf.Timestamp
-	17, // 1: pathmesh.v1.GetHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
-	2,  // 2: pathmesh.v1.GetHistoryResponse.period:type_name -> pathmesh.v1.Period
-	5,  // 3: pathmesh.v1.GetHistoryResponse.flows:type_name -> pathmesh.v1.Stay
-	5,  // 4: pathmesh.v1.GetHistoryResponse.breaches:type_name -> pathmesh.v1.Stay
-	7,  // 5: pathmesh.v1.GetHistoryResponse.moves:type_name -> pathmesh.v1.RecordedMove
-	8,  // 6: pathmesh.v1.GetHistoryResponse.events:type_name -> pathmesh.v1.RecordedEvent
-	9,  // 7: pathmesh.v1.GetHistoryResponse.uplinks:type_name -> pathmesh.v1.UplinkHistory
-	10, // 8: pathmesh.v1.GetHistoryResponse.paths:type_name -> pathmesh.v1.PathHistory
-	2,  // 9: pathmesh.v1.GetHistoryResponse.gaps:type_name -> pathmesh.v1.Period
-	17, // 10: pathmesh.v1.Period.start_time:type_name -> google.protobuf.Timestamp
-	17, // 11: pathmesh.v1.Period.end_time:type_name -> google.protobuf.Timestamp
-	3,  // 12: pathmesh.v1.QualitySummary.mean:type_name -> pathmesh.v1.Quality
-	3,  // 13: pathmesh.v1.QualitySummary.worst:type_name -> pathmesh.v1.Quality
-	2,  // 14: pathmesh.v1.Stay.period:type_name -> pathmesh.v1.Period
-	18, // 15: pathmesh.v1.Stay.path:type_name -> pathmesh.v1.Path
-	19, // 16: pathmesh.v1.Stay.tuple:type_name -> pathmesh.v1.FiveTuple
-	6,  // 17: pathmesh.v1.Stay.out_of_sla:type_name -> pathmesh.v1.OutOfSLA
-	18, // 18: pathmesh.v1.Stay.second_path:type_name -> pathmesh.v1.Path
-	6,  // 19: pathmesh.v1.Stay.hidden_by_copies:type_name -> pathmesh.v1.OutOfSLA
-	2,  // 20: pathmesh.v1.OutOfSLA.period:type_name -> pathmesh.v1.Period
-	4,  // 21: pathmesh.v1.OutOfSLA.quality:type_name -> pathmesh.v1.QualitySummary
-	17, // 22: pathmesh.v1.RecordedMove.time:type_name -> google.protobuf.Timestamp
-	19, // 23: pathmesh.v1.RecordedMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	18, // 24: pathmesh.v1.RecordedMove.from:type_name -> pathmesh.v1.Path
-	11, // 25: pathmesh.v1.RecordedMove.from_sample:type_name -> pathmesh.v1.QualitySample
-	18, // 26: pathmesh.v1.RecordedMove.to:type_name -> pathmesh.v1.Path
-	11, // 27: pathmesh.v1.RecordedMove.to_sample:type_name -> pathmesh.v1.QualitySample
-	18, // 28: pathmesh.v1.RecordedMove.second_path:type_name -> pathmesh.v1.Path
-	17, // 29: pathmesh.v1.RecordedEvent.time:type_name -> google.protobuf.Timestamp
-	2,  // 30: pathmesh.v1.UplinkHistory.period:type_name -> pathmesh.v1.Period
-	4,  // 31: pathmesh.v1.UplinkHistory.quality:type_name -> pathmesh.v1.QualitySummary
-	18, // 32: pathmesh.v1.PathHistory.path:type_name -> pathmesh.v1.Path
-	4,  // 33: pathmesh.v1.PathHistory.quality:type_name -> pathmesh.v1.QualitySummary
-	17, // 34: pathmesh.v1.QualitySample.time:type_name -> google.protobuf.Timestamp
-	3,  // 35: pathmesh.v1.QualitySample.quality:type_name -> pathmesh.v1.Quality
-	14, // 36: pathmesh.v1.ListPathSamplesResponse.paths:type_name -> pathmesh.v1.PathSamples
-	17, // 37: pathmesh.v1.ListPathSamplesResponse.time:type_name -> google.protobuf.Timestamp
-	18, // 38: pathmesh.v1.PathSamples.path:type_name -> pathmesh.v1.Path
-	11, // 39: pathmesh.v1.PathSamples.samples:type_name -> pathmesh.v1.QualitySample
-	18, // 40: pathmesh.v1.SLABreach.path:type_name -> pathmesh.v1.Path
-	19, // 41: pathmesh.v1.SLABreach.tuple:type_name -> pathmesh.v1.FiveTuple
-	11, // 42: pathmesh.v1.SLABreach.sample:type_name -> pathmesh.v1.QualitySample
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	18, // 0: pathmesh.v1.GetHistoryRequest.start_time:type_name -> google.protobuf.Timestamp
+	18, // 1: pathmesh.v1.GetHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
+	3,  // 2: pathmesh.v1.GetHistoryResponse.period:type_name -> pathmesh.v1.Period
+	6,  // 3: pathmesh.v1.GetHistoryResponse.flows:type_name -> pathmesh.v1.Stay
+	6,  // 4: pathmesh.v1.GetHistoryResponse.breaches:type_name -> pathmesh.v1.Stay
+	8,  // 5: pathmesh.v1.GetHistoryResponse.moves:type_name -> pathmesh.v1.RecordedMove
+	9,  // 6: pathmesh.v1.GetHistoryResponse.events:type_name -> pathmesh.v1.RecordedEvent
+	10, // 7: pathmesh.v1.GetHistoryResponse.uplinks:type_name -> pathmesh.v1.UplinkHistory
+	11, // 8: pathmesh.v1.GetHistoryResponse.paths:type_name -> pathmesh.v1.PathHistory
+	3,  // 9: pathmesh.v1.GetHistoryResponse.gaps:type_name -> pathmesh.v1.Period
+	2,  // 10: pathmesh.v1.GetHistoryResponse.host_traffic:type_name -> pathmesh.v1.Traffic
+	2,  // 11: pathmesh.v1.GetHistoryResponse.policy_traffic:type_name -> pathmesh.v1.Traffic
+	18, // 12: pathmesh.v1.Period.start_time:type_name -> google.protobuf.Timestamp
+	18, // 13: pathmesh.v1.Period.end_time:type_name -> google.protobuf.Timestamp
+	4,  // 14: pathmesh.v1.QualitySummary.mean:type_name -> pathmesh.v1.Quality
+	4,  // 15: pathmesh.v1.QualitySummary.worst:type_name -> pathmesh.v1.Quality
+	3,  // 16: pathmesh.v1.Stay.period:type_name -> pathmesh.v1.Period
+	19, // 17: pathmesh.v1.Stay.path:type_name -> pathmesh.v1.Path
+	20, // 18: pathmesh.v1.Stay.tuple:type_name -> pathmesh.v1.FiveTuple
+	7,  // 19: pathmesh.v1.Stay.out_of_sla:type_name -> pathmesh.v1.OutOfSLA
+	19, // 20: pathmesh.v1.Stay.second_path:type_name -> pathmesh.v1.Path
+	7,  // 21: pathmesh.v1.Stay.hidden_by_copies:type_name -> pathmesh.v1.OutOfSLA
+	3,  // 22: pathmesh.v1.OutOfSLA.period:type_name -> pathmesh.v1.Period
+	5,  // 23: pathmesh.v1.OutOfSLA.quality:type_name -> pathmesh.v1.QualitySummary
+	18, // 24: pathmesh.v1.RecordedMove.time:type_name -> google.protobuf.Timestamp
+	20, // 25: pathmesh.v1.RecordedMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	19, // 26: pathmesh.v1.RecordedMove.from:type_name -> pathmesh.v1.Path
+	12, // 27: pathmesh.v1.RecordedMove.from_sample:type_name -> pathmesh.v1.QualitySample
+	19, // 28: pathmesh.v1.RecordedMove.to:type_name -> pathmesh.v1.Path
+	12, // 29: pathmesh.v1.RecordedMove.to_sample:type_name -> pathmesh.v1.QualitySample
+	19, // 30: pathmesh.v1.RecordedMove.second_path:type_name -> pathmesh.v1.Path
+	18, // 31: pathmesh.v1.RecordedEvent.time:type_name -> google.protobuf.Timestamp
+	3,  // 32: pathmesh.v1.UplinkHistory.period:type_name -> pathmesh.v1.Period
+	5,  // 33: pathmesh.v1.UplinkHistory.quality:type_name -> pathmesh.v1.QualitySummary
+	19, // 34: pathmesh.v1.PathHistory.path:type_name -> pathmesh.v1.Path
+	5,  // 35: pathmesh.v1.PathHistory.quality:type_name -> pathmesh.v1.QualitySummary
+	18, // 36: pathmesh.v1.QualitySample.time:type_name -> google.protobuf.Timestamp
+	4,  // 37: pathmesh.v1.QualitySample.quality:type_name -> pathmesh.v1.Quality
+	15, // 38: pathmesh.v1.ListPathSamplesResponse.paths:type_name -> pathmesh.v1.PathSamples
+	18, // 39: pathmesh.v1.ListPathSamplesResponse.time:type_name -> google.protobuf.Timestamp
+	19, // 40: pathmesh.v1.PathSamples.path:type_name -> pathmesh.v1.Path
+	12, // 41: pathmesh.v1.PathSamples.samples:type_name -> pathmesh.v1.QualitySample
+	19, // 42: pathmesh.v1.SLABreach.path:type_name -> pathmesh.v1.Path
+	20, // 43: pathmesh.v1.SLABreach.tuple:type_name -> pathmesh.v1.FiveTuple
+	12, // 44: pathmesh.v1.SLABreach.sample:type_name -> pathmesh.v1.QualitySample
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_history_proto_init() }
@@ -1599,14 +1717,14 @@ func file_pathmesh_v1_history_proto_init() {
 	}
 	file_pathmesh_v1_flow_proto_init()
 	file_pathmesh_v1_path_proto_init()
-	file_pathmesh_v1_history_proto_msgTypes[6].OneofWrappers = []any{}
+	file_pathmesh_v1_history_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_history_proto_rawDesc), len(file_pathmesh_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,7 @@ type Settings struct {
 	RuntimeDirectory   string // must be emptied by a reboot and by nothing else
 	APISocket          string
 	HTTPListen         netip.AddrPort // web page, metrics and health endpoints; invalid if disabled
+	IPFIXCollector     netip.AddrPort // invalid if disabled
 	Strategy           selector.Strategy
 	TickInterval       time.Duration // 0 for the gateway's default
 	IdleProbeInterval  time.Duration // 0 for the gateway's default

@@ -34,7 +34,7 @@ var defaultFields = []fields.Field{
 	{Path: "grants", Value: "true"}, {Path: "rate_control", Value: "true"}, {Path: "redundancy", Value: "true"}, {Path: "standby", Value: "true"},
 	{Path: "repair", Value: "true"},
 	{Path: "metered_copies_per_day", Value: units.Size(gateway.DefaultMeteredCopyBytesPerDay).String()}, {Path: "routes.import_table", Value: "none"},
-	{Path: "routes.export_table", Value: "none"},
+	{Path: "routes.export_table", Value: "none"}, {Path: "ipfix_collector", Value: "off"},
 	{Path: "forwarder.mtu", Value: strconv.Itoa(forwarder.DefaultMTU)}, {Path: "forwarder.dscp", Value: "none"},
 }
 
@@ -134,6 +134,9 @@ func (s *Settings) assignShared(stated config.Settings) error {
 	}
 	if stated.HTTPListen != "" {
 		s.HTTPListen, _ = config.ParseListenAddress(stated.HTTPListen) // It is invalid for "off".
+	}
+	if stated.IPFIXCollector != "" {
+		s.IPFIXCollector, _ = netip.ParseAddrPort(stated.IPFIXCollector) // likewise
 	}
 	if stated.TickInterval != nil {
 		s.TickInterval = stated.TickInterval.Duration()

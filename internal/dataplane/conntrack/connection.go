@@ -193,6 +193,8 @@ type link struct {
 	next                     uint32 // in the index's chain, or in the list of free slots
 	timerPrevious, timerNext uint32
 	timerSecond              uint32 // when the wheel visits the slot; 0 in a free one
+	usage                    usageCounters
+	usedBytes                [2]uint64 // by sender; belongs to usage
 }
 
 type block struct {

@@ -28,6 +28,8 @@ type Packet struct {
 	Header *ippacket.Header
 	Data   []byte // the packet; only an ICMP error needs it
 	Size   int    // in bytes
+	// ExtraPacketCount is the number of packets beyond the first, and ExtraHeaderSize that of their headers' bytes which Size omits.
+	ExtraPacketCount, ExtraHeaderSize int
 }
 
 // Verdict is what the forwarder must do with a packet.
@@ -105,7 +107,7 @@ func (t *Table) TrackOutbound(packet *Packet, header *wire.FlowHeader) (result R
 		result.Verdict = VerdictHold
 		return result
 	}
-	s.recordPacket(packet, slot, senderLocal, isRelated)
+	s.recordPacket(packet, slot, senderLocal, isRelated, result.Route)
 	if result.Route.CountSent(packet.Size); result.Route.IsSuspended {
 		result.Verdict = VerdictSuspended
 	}
@@ -137,7 +139,7 @@ func (t *Table) TrackInbound(packet *Packet, path mesh.Path, header *wire.FlowHe
 	if !t.admitPacket(packet, c, &result) {
 		return result
 	}
-	if s.recordPacket(packet, slot, senderRemote, isRelated); result.Route != nil {
+	if s.recordPacket(packet, slot, senderRemote, isRelated, result.Route); result.Route != nil {
 		result.Route.CountReceived(packet.Size)
 	}
 	return result
@@ -256,8 +258,9 @@ func (t *Table) admitPacket(packet *Packet, c *connection, result *Result) bool 
 }
 
 // recordPacket takes a packet that passes. One that is held counts when it is tracked again.
-func (s *shard) recordPacket(packet *Packet, slot uint32, from sender, isRelated bool) {
-	c, _ := s.table.slots.getSlot(slot)
+func (s *shard) recordPacket(packet *Packet, slot uint32, from sender, isRelated bool, route *pathgroup.Route) {
+	c, l := s.table.slots.getSlot(slot)
+	s.countPacket(c, l, packet, from, route)
 	c.byteCounts[from] = uint32(min(uint64(c.byteCounts[from])+uint64(packet.Size), math.MaxUint32))
 	if !isRelated {
 		previousFlags, previousCount := c.tcpFlags, c.dnsQueryCount

@@ -40,6 +40,9 @@ type shard struct {
 	wheel          [wheelSize]uint32
 	cookieMAC      hash.Hash // nil until the first cookie
 	cookieBuffer   [64]byte
+	pendingUsage   []Usage
+	lostUsageCount int
+	usageCursor    int // the last chain that scanUsage has read
 	_              cpu.CacheLinePad
 }
 
@@ -109,6 +112,7 @@ func (s *shard) linkSlot(slot uint32, l *link) {
 
 func (s *shard) removeConnection(slot uint32) {
 	c, l := s.table.slots.getSlot(slot)
+	s.reportUsage(c, l)
 	s.unlinkTimer(l)
 	reference := s.getChain(l.hash)
 	for *reference != slot {

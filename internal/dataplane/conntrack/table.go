@@ -24,7 +24,9 @@ const (
 	minCapacity        = 1 << 16
 	maxCapacity        = 1 << 23
 	// bytesPerConnection covers a slot, its links and its share of the index.
-	bytesPerConnection = 160
+	bytesPerConnection = 184
+	// bytesPerSlot covers a slot in runtime memory, and the slack of ComputeMaxBlockCount.
+	bytesPerSlot = 160
 
 	// Each shard keeps the slots that it has once used. With minShardCapacity, the peaks of all shards exceed the table's by under an eighth.
 	minShardCapacity = 4096
@@ -34,14 +36,14 @@ const (
 	maxExpiryGap = 5
 )
 
-// ComputeCapacity returns the Options.Capacity for a machine with memorySize bytes: about 420,000 for each GiB.
+// ComputeCapacity returns the Options.Capacity for a machine with memorySize bytes: about 365,000 for each GiB.
 func ComputeCapacity(memorySize uint64) int {
 	return int(min(max(memorySize/memoryShareDivisor/bytesPerConnection, minCapacity), maxCapacity))
 }
 
 // LimitCapacity lowers capacity, though not below the minimum, so that its connections fit into size bytes of runtime memory.
 func LimitCapacity(capacity int, size uint64) int {
-	return int(min(uint64(capacity), max(size/bytesPerConnection, minCapacity)))
+	return int(min(uint64(capacity), max(size/bytesPerSlot, minCapacity)))
 }
 
 // ComputeMaxBlockCount returns the number of blocks of runtime memory that a table with capacity can use.
@@ -59,6 +61,8 @@ type Options struct {
 	CookieKey []byte
 	// HasLostState means that an earlier process may have had connections that Memory lacks.
 	HasLostState bool
+	// ReportsUsage means that CollectUsage is called.
+	ReportsUsage bool
 }
 
 // Table holds the connections of one gateway. It is safe for concurrent use.
@@ -78,7 +82,8 @@ type Table struct {
 	startSecond atomic.Uint32
 	// doubtEndSecond is when every flow that the gateway may have forgotten has either had a packet or ended.
 	doubtEndSecond atomic.Uint32
-	expirySecond   uint32 // of the last call of Expire
+	expirySecond   uint32  // of the last call of Expire
+	spareUsage     []Usage // for CollectUsage
 }
 
 // NewTable returns a table with the connections that options.Memory holds. It uses all cores to index them.

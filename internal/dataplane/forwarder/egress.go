@@ -146,6 +146,7 @@ func (w *egress) acceptPacket(read *frame, header *ippacket.Header) {
 		return
 	}
 	packet := conntrack.Packet{Time: w.now, Segment: w.lan.segment, Routes: w.routes, Header: header, Data: read.packet, Size: len(read.packet)}
+	packet.ExtraPacketCount, packet.ExtraHeaderSize = read.offload.CountExtraSegments(packet.Size)
 	switch result := w.trackOutbound(&packet, &read.state); {
 	case result.Verdict == conntrack.VerdictHold:
 		w.holdPacket(&packet, &result, heldPacket{data: read.packet, offload: read.offload, header: *header})

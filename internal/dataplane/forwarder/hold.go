@@ -197,6 +197,7 @@ func (w *releaser) releasePacket(held *heldFlow, packet *heldPacket) (next reque
 	tracked := conntrack.Packet{
 		Time: w.readTime(), Segment: segment, Routes: w.getRoutes(segment), Header: &packet.header, Data: packet.data, Size: len(packet.data),
 	}
+	tracked.ExtraPacketCount, tracked.ExtraHeaderSize = packet.offload.CountExtraSegments(tracked.Size)
 	var result conntrack.Result
 	switch output := w.findLAN(segment); {
 	case output == nil || tracked.Routes == nil || !w.hasValidAddresses(&tracked, packet.arrival):

@@ -11,12 +11,12 @@ import (
 // streamRun is the consecutive data segments of one TCP connection within a batch. They share the verdict of the first,
 // and the others are tracked as one packet afterwards, because a transfer would otherwise spend a tenth of its time on that.
 type streamRun struct {
-	routes     *rib.Table // nil without a run
-	path       mesh.Path
-	flowHeader wire.FlowHeader
-	header     ippacket.Header // of the last segment
-	isCritical bool
-	size       int // of the segments that have not been tracked
+	routes      *rib.Table // nil without a run
+	path        mesh.Path
+	flowHeader  wire.FlowHeader
+	header      ippacket.Header // of the last segment
+	isCritical  bool
+	size, count int // of the segments that have not been tracked
 }
 
 func isDataSegment(header *ippacket.Header) bool {
@@ -37,6 +37,7 @@ func (r *streamRun) addSegment(path mesh.Path, routes *rib.Table, header *ippack
 		return false
 	}
 	r.header.TCPNextSequence, r.header.TCPAcknowledgment, r.size = header.TCPNextSequence, header.TCPAcknowledgment, r.size+size
+	r.count++
 	return true
 }
 
@@ -45,7 +46,8 @@ func (w *ingress) endStream() {
 	r := &w.stream
 	if r.size > 0 {
 		tracked := conntrack.Packet{Time: w.coreTime, Segment: r.flowHeader.Segment, Routes: r.routes, Header: &r.header, Size: r.size}
+		tracked.ExtraPacketCount = r.count - 1
 		w.Connections().TrackInbound(&tracked, r.path, &r.flowHeader) // The first segment has had this second's request.
 	}
-	r.routes, r.size = nil, 0
+	r.routes, r.size, r.count = nil, 0, 0
 }

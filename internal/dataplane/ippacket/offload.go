@@ -102,6 +102,14 @@ func (s *Segmenter) CompletePacket(packet []byte, offload Offload) [][]byte {
 	return s.packets
 }
 
+// CountExtraSegments returns the number of packets beyond the first that a packet of size bytes stands for, and the size of their headers.
+func (o Offload) CountExtraSegments(size int) (count, headerSize int) {
+	if o.IsSegmented() {
+		count = max(size-int(o.headerSize)-1, 0) / int(o.segmentSize)
+	}
+	return count, count * int(o.headerSize)
+}
+
 // completeChecksum takes a packet whose checksum field holds the sum of its pseudo-header. In UDP, 0 would mean "no checksum".
 func (o Offload) completeChecksum(packet []byte) {
 	binary.BigEndian.PutUint16(packet[o.checksumIndex:], cmp.Or(^sumWords(0, packet[o.checksumStart:]), 0xffff))

@@ -82,6 +82,7 @@ func (s *StatusService) encodeSiteHistory(ctx context.Context, start, end time.T
 		return nil
 	}
 	history := &pathmeshv1.GetHistoryResponse{Site: full.Site, Period: full.Period, Uplinks: full.Uplinks, Breaches: full.Breaches, Gaps: full.Gaps}
+	history.PolicyTraffic = full.PolicyTraffic
 	for _, breach := range history.Breaches {
 		breach.Tuple, breach.FlowId = nil, 0
 	}

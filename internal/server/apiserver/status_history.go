@@ -38,6 +38,7 @@ func (s *StatusService) startHistory(active *config.Config) {
 	s.recorder.handleGatewayEvent(gateway.Event{Kind: history.EventStarted, Time: now})
 	s.history = history.NewRecorder(now, active, history.RecorderOptions{
 		Site: s.localSite, GetWallTime: getWallTime, OnInterval: s.host.History.Enqueue, OnTransition: s.recorder.recordTransition,
+		Traffic: s.host.Traffic,
 	})
 	s.loop.SubscribeEvents(s.history.HandleEvent)
 	s.loop.SubscribeFlowEvents(s.history.HandleFlowEvent)

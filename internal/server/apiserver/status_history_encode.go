@@ -23,6 +23,7 @@ func (e encoder) encodeHistory(period history.Period, result *history.Result, li
 		Uplinks: encodeList(result.Uplinks, len(result.Uplinks), e.encodeUplinkHistory),
 		Gaps:    encodeList(result.Gaps, len(result.Gaps), encodePeriod),
 	}
+	response.HostTraffic, response.PolicyTraffic = e.encodeTraffic(result.HostTraffic, limit), e.encodeTraffic(result.PolicyTraffic, limit)
 	response.Site, _ = e.getUplinkNames(e.localSite, 0)
 	truncated := result.Truncated
 	for kind, count := range map[history.RecordKinds]int{
@@ -35,6 +36,23 @@ func (e encoder) encodeHistory(period history.Period, result *history.Result, li
 	}
 	response.TruncatedLists = truncated.ListNames()
 	return response
+}
+
+func (e encoder) encodeTraffic(records []history.TrafficRecord, limit int) (messages []*pathmeshv1.Traffic) {
+	for _, record := range history.KeepLargestTraffic(records, limit) {
+		message := &pathmeshv1.Traffic{Uplink: e.getLocalUplinkName(record.User.Uplink), SentBytes: record.SentBytes, ReceivedBytes: record.ReceivedBytes}
+		if record.User.Host.IsValid() {
+			message.Host = record.User.Host.String()
+		}
+		if record.User.Segment != mesh.DefaultSegment {
+			message.Segment = e.config.SegmentName(record.User.Segment)
+		}
+		if record.User.HasPolicy {
+			message.Policy = e.getPolicyName(record.User.Policy)
+		}
+		messages = append(messages, message)
+	}
+	return messages
 }
 
 // encodeList encodes the first limit items.

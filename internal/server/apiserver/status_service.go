@@ -30,6 +30,7 @@ type Host struct {
 	Services Services
 	Problems *readiness.Tracker
 	History  *history.Store
+	Traffic  *history.TrafficMeter // may be nil
 	Copies   *CopyAccounting
 	Settings Settings // may be nil
 }

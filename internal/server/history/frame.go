@@ -24,13 +24,13 @@ const (
 	frameMagic      = "PMH1"
 	frameHeaderSize = 12
 	// listHeaderSize bounds the keys and the array headers of an Interval's lists.
-	listHeaderSize = 32
+	listHeaderSize = 36
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // encodeFrame returns the frame of the most important records of interval. It has at most maxSize bytes,
-// unless the uplinks and the events alone need more, and at most routineSize besides those of critical incidents.
+// unless the uplinks, their traffic and the events alone need more, and at most routineSize besides those of critical incidents.
 func encodeFrame(interval *Interval, routineSize, maxSize int) ([]byte, error) {
 	payload, err := cbor.Marshal(selectRecords(interval, routineSize-frameHeaderSize, maxSize-frameHeaderSize))
 	if err != nil {
@@ -79,6 +79,7 @@ func decodeFrameBody(data []byte) (*Interval, int) {
 // selectRecords returns the records of full that fit. Within each of the two tiers the kinds take turns, so none displaces another.
 func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 	kept := &Interval{StartUnixMs: full.StartUnixMs, Length: full.Length, Uplinks: full.Uplinks, Events: full.Events, Pauses: full.Pauses}
+	kept.HostTraffic, kept.PolicyTraffic = full.HostTraffic, full.PolicyTraffic
 	// Paths in use come first, and then the worst. The order is otherwise random, so that a hub records each path now and then.
 	paths := slices.Clone(full.Paths)
 	rand.Shuffle(len(paths), func(a, b int) { paths[a], paths[b] = paths[b], paths[a] })
@@ -103,14 +104,16 @@ func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 		return cmp.Compare(b.Last-b.First, a.Last-a.First)
 	})
 	healthyFlows := newRecordQueue(byLength, &kept.Flows, func(r *FlowRecord) bool { return r.Incident == nil })
-	remainingSize = drainQueues(append(newQueues(false), healthyFlows), min(remainingSize, routineSize-baseSize))
+	summaries := newRecordQueue(full.Summaries, &kept.Summaries, func(*FlowSummary) bool { return true })
+	remainingSize = drainQueues(append(newQueues(false), healthyFlows, summaries), min(remainingSize, routineSize-baseSize))
 	// Any host can cause these, so they get only the rest.
 	drainQueues([]recordQueue{newRecordQueue(full.Moves, &kept.Moves, isRefusedByDenial)}, remainingSize)
 
 	kept.Incomplete = full.Incomplete
 	for kind, isIncomplete := range map[RecordKinds]bool{
 		KindPaths: len(kept.Paths) < len(full.Paths), KindBreaches: len(kept.Breaches) < len(full.Breaches),
-		KindFlows: len(kept.Flows) < len(full.Flows), KindMoves: len(kept.Moves) < len(full.Moves),
+		KindFlows: len(kept.Flows) < len(full.Flows) || len(kept.Summaries) < len(full.Summaries),
+		KindMoves: len(kept.Moves) < len(full.Moves),
 	} {
 		if isIncomplete {
 			kept.Incomplete |= kind

@@ -36,7 +36,11 @@ type Interval struct {
 	// Incomplete holds the kinds of which some records did not fit.
 	Incomplete RecordKinds `cbor:"9,keyasint,omitempty"`
 	// Pauses holds the start and the end of each period in which the process did not run, in order.
-	Pauses [][2]Offset `cbor:"10,keyasint,omitempty"`
+	Pauses    [][2]Offset   `cbor:"10,keyasint,omitempty"`
+	Summaries []FlowSummary `cbor:"11,keyasint,omitempty"`
+	// HostTraffic and PolicyTraffic each divide all of the forwarder's traffic.
+	HostTraffic   []TrafficRecord `cbor:"12,keyasint,omitempty"`
+	PolicyTraffic []TrafficRecord `cbor:"13,keyasint,omitempty"`
 }
 
 // Offset is a time in milliseconds since the start of an Interval.
@@ -51,7 +55,7 @@ func (i *Interval) clone() *Interval {
 	cloned := *i
 	cloned.Uplinks, cloned.Events, cloned.Paths = slices.Clone(i.Uplinks), slices.Clone(i.Events), slices.Clone(i.Paths)
 	cloned.Breaches, cloned.Flows, cloned.Moves = slices.Clone(i.Breaches), slices.Clone(i.Flows), slices.Clone(i.Moves)
-	cloned.Pauses = slices.Clone(i.Pauses)
+	cloned.Pauses, cloned.Summaries = slices.Clone(i.Pauses), slices.Clone(i.Summaries)
 	return &cloned
 }
 

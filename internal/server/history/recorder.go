@@ -34,6 +34,8 @@ type RecorderOptions struct {
 	Site mesh.SiteID
 	// GetWallTime converts a recent reading of the core's clock.
 	GetWallTime func(mesh.Time) time.Time
+	// Traffic is nil without a forwarder.
+	Traffic *TrafficMeter
 	// OnInterval receives each completed interval, which nothing modifies afterwards.
 	OnInterval func(*Interval)
 	// OnTransition is called when the flows of a Usage leave their SLA, and when none is out of it any more.
@@ -77,11 +79,13 @@ type openInterval struct {
 	*Interval
 	startTime          mesh.Time
 	flowIndexes        map[stayKey]int
+	summaryIndexes     map[summaryKey]int
+	summarizedStays    map[stayKey]bool
 	breachIndexes      map[Usage]int
 	deniedFlows        map[FlowKey]bool // those in Moves
 	describedMoveCount int
 
-	flowQuota, healthyFlowQuota, breachQuota, moveQuota, refusalQuota, denialQuota, cutOffQuota quota
+	flowQuota, healthyFlowQuota, summaryQuota, breachQuota, moveQuota, refusalQuota, denialQuota, cutOffQuota quota
 }
 
 // quota counts critical flows apart, so that other flows cannot displace them.
@@ -132,6 +136,7 @@ func (r *Recorder) openInterval(now mesh.Time) {
 func (r *Recorder) CloseInterval(now mesh.Time) {
 	r.current.Length = r.current.getOffset(now)
 	r.detachPaths(now)
+	r.options.Traffic.fillInterval(r.current.Interval, true)
 	r.options.OnInterval(r.current.Interval)
 	r.openInterval(now)
 }
@@ -140,6 +145,7 @@ func (r *Recorder) CloseInterval(now mesh.Time) {
 func (r *Recorder) CopyInterval(now mesh.Time) *Interval {
 	r.recordWakeup(now)
 	r.current.Length = r.current.getOffset(now)
+	r.options.Traffic.fillInterval(r.current.Interval, false)
 	return r.current.clone()
 }
 

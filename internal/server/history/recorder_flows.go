@@ -115,7 +115,7 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 			record.Hidden = record.Hidden.withObservation(&hidden.observation)
 		}
 	case flowPolicy.IsCritical():
-		r.extendFlowRecord(&info, usage, true, &r.current.healthyFlowQuota)
+		r.recordHealthyFlow(&info, usage)
 	}
 }
 

@@ -53,9 +53,10 @@ type Query struct {
 	Policy *policy.Policy
 }
 
-func (q *Query) matchesFlow(key *FlowKey) bool {
+// matchesFlow lets the omitted port of a FlowSummary match any.
+func (q *Query) matchesFlow(key *FlowKey, isSummary bool) bool {
 	matchesEnd := func(end netip.AddrPort) bool {
-		return q.Prefix.Contains(end.Addr()) && (q.Port == 0 || q.Port == end.Port())
+		return q.Prefix.Contains(end.Addr()) && (q.Port == 0 || q.Port == end.Port() || isSummary && end.Port() == 0)
 	}
 	return !q.Prefix.IsValid() || matchesEnd(key.Source) || matchesEnd(key.Destination)
 }
@@ -125,6 +126,8 @@ type Result struct {
 	Events          []Timed[EventRecord]
 	Uplinks         []*UplinkRow
 	Paths           []*PathRecord
+	// The traffic is unordered, and covers whole intervals. See KeepLargestTraffic.
+	HostTraffic, PolicyTraffic []TrafficRecord
 	// Gaps are the parts of the period without any record.
 	Gaps []Period
 	// Incomplete holds the kinds of which the gateway did not store every record, and Truncated those that exceeded maxEntryCount.
@@ -161,6 +164,8 @@ type Search struct {
 	paths           map[PathKey]*PathRecord
 	rowDuration     time.Duration
 	recorded        []Period
+
+	hostTraffic, policyTraffic trafficSums
 }
 
 // NewSearch returns a Search without intervals.
@@ -177,10 +182,11 @@ func (s *Search) AddInterval(interval *Interval) {
 	s.addStays(interval)
 	if len(recorded) > 0 {
 		s.addQuality(interval)
+		s.addTraffic(interval)
 	}
 	for _, move := range interval.Moves {
 		isSiteSelected := s.query.matchesSite(move.Usage.Path) || s.query.matchesSite(move.From)
-		if isSiteSelected && s.query.matchesPolicy(move.Usage) && s.query.matchesFlow(&move.Flow) {
+		if isSiteSelected && s.query.matchesPolicy(move.Usage) && s.query.matchesFlow(&move.Flow, false) {
 			appendTimed(s, KindMoves, &s.result.Moves, interval.GetTime(move.Time), move)
 		}
 	}
@@ -204,11 +210,16 @@ func (s *Search) addStays(interval *Interval) {
 	isSelected := func(usage Usage, period Period) bool {
 		return s.query.matchesSite(usage.Path) && s.query.matchesPolicy(usage) && s.query.overlaps(period)
 	}
-	compareStarts := func(a, b FlowRecord) int { return cmp.Compare(a.First, b.First) }
-	for _, record := range slices.SortedStableFunc(slices.Values(interval.Flows), compareStarts) {
-		added := Stay{Period: interval.getPeriod(record.First, record.Last), Flow: record.Flow, Usage: record.Usage, PeakFlowCount: 1}
+	summaries := slices.Clone(interval.Summaries)
+	for _, record := range interval.Flows {
+		summaries = append(summaries, FlowSummary{Record: record, FlowCount: 1})
+	}
+	slices.SortStableFunc(summaries, func(a, b FlowSummary) int { return cmp.Compare(a.Record.First, b.Record.First) })
+	for _, summary := range summaries {
+		record := &summary.Record
+		added := Stay{Period: interval.getPeriod(record.First, record.Last), Flow: record.Flow, Usage: record.Usage, PeakFlowCount: summary.FlowCount}
 		isRelevant := record.Incident != nil || record.Hidden != nil || s.query.Prefix.IsValid()
-		if !isRelevant || !isSelected(added.Usage, added.Period) || !s.query.matchesFlow(&added.Flow) {
+		if !isRelevant || !isSelected(added.Usage, added.Period) || !s.query.matchesFlow(&added.Flow, summary.FlowCount > 1) {
 			continue
 		}
 		if !s.flows.addStay(&added, interval, record.Incident, record.Hidden) {
@@ -255,6 +266,7 @@ func (s *Search) addQuality(interval *Interval) {
 func (s *Search) Finish() *Result {
 	result := &s.result
 	result.Flows, result.Breaches = s.flows.sortStays(), s.breaches.sortStays()
+	result.HostTraffic, result.PolicyTraffic = slices.Collect(maps.Values(s.hostTraffic.records)), slices.Collect(maps.Values(s.policyTraffic.records))
 	result.Paths = slices.SortedFunc(maps.Values(s.paths), func(a, b *PathRecord) int {
 		return cmp.Or(a.Summary.compareSeverity(&b.Summary),
 			cmp.Compare(a.Path.Site, b.Path.Site), cmp.Compare(a.Path.Relay, b.Path.Relay), cmp.Compare(a.Path.Uplinks, b.Path.Uplinks))

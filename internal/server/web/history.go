@@ -16,7 +16,8 @@ import (
 const pageRowLimit = 200
 
 // getHistory serves a period of "seconds" that ends "age" seconds ago, so that the browser's clock does not matter.
-// With "gateway" it asks that site. The listener has no authentication, so it omits the flows that neither moved nor left their SLA.
+// With "gateway" it asks that site. The listener has no authentication, so it omits the hosts' traffic,
+// and the flows that neither moved nor left their SLA.
 func getHistory(ctx context.Context, source StatusSource, query url.Values) (proto.Message, error) {
 	age, err := parseNumber(query, "age", 31)
 	if err != nil {
@@ -38,5 +39,6 @@ func getHistory(ctx context.Context, source StatusSource, query url.Values) (pro
 		return nil, err
 	}
 	history.Flows = slices.DeleteFunc(history.Flows, func(stay *pathmeshv1.Stay) bool { return stay.OutOfSla == nil && stay.HiddenByCopies == nil })
+	history.HostTraffic = nil
 	return history, nil
 }
