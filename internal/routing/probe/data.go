@@ -15,6 +15,11 @@ const (
 	// The longest of a few gaps says little about the next one: a stream of five packets a second had a false miss every 4 s.
 	minPeriodDuration, maxPeriodDuration = time.Second, 4 * time.Second
 	minPeriodPacketCount                 = 32
+	// The packets of a thin stream are over minThinGap apart on average. Its pauses are remembered for pauseLifetime,
+	// and lengthen the silence of a miss up to maxPauseLimit, which stays below inUseInterval.
+	minThinGap    = 25 * time.Millisecond
+	pauseLifetime = time.Minute
+	maxPauseLimit = 400 * time.Millisecond
 	// dataReadInterval applies to paths without critical flows, whose loss is significant only over several ticks.
 	dataReadInterval = 100 * time.Millisecond
 	// saturationLifetime outlasts the pause between two tests of a link's rate, and leaves a report time for its transit (P4).
@@ -39,6 +44,9 @@ type dataState struct {
 	periods  [2]arrivalPeriod
 	isMissed bool      // the present silence has been reported
 	missTime mesh.Time // when that was
+	// A thin stream whose miss turned out to be a pause needs a silence of pauseLimit for the next, until pauseExpiryTime.
+	pauseLimit      time.Duration
+	pauseExpiryTime mesh.Time
 
 	lastArrivalTime mesh.Time       // exact, if the data plane records it
 	groups          [3]*streamGroup // that of the uplink first; all nil while nobody handles suspicions
@@ -84,8 +92,24 @@ func (d *dataState) getSilenceLimit() time.Duration {
 	if previous.packetCount == 0 {
 		return estimator.WindowDuration
 	}
-	meanGap := d.arrivalTime.Sub(previous.startTime) / time.Duration(current.packetCount+previous.packetCount)
-	return max(streamingPacketCount*meanGap, 3*max(current.longestSilence, previous.longestSilence)/2)
+	return max(streamingPacketCount*d.getMeanGap(), 3*max(current.longestSilence, previous.longestSilence)/2)
+}
+
+// getMeanGap needs a complete arrivalPeriod.
+func (d *dataState) getMeanGap() time.Duration {
+	return d.arrivalTime.Sub(d.periods[1].startTime) / time.Duration(d.periods[0].packetCount+d.periods[1].packetCount)
+}
+
+// isMiss reports whether silence calls for a test of this path alone. A false one also tests the alternatives, at both ends.
+func (d *dataState) isMiss(now mesh.Time, silence time.Duration) bool {
+	return silence >= d.getSilenceLimit() && (now >= d.pauseExpiryTime || silence >= d.pauseLimit)
+}
+
+// recordFalseMiss notes that the stream has resumed after silence without losing a packet. Many thin flows together pause at random.
+func (d *dataState) recordFalseMiss(now mesh.Time, silence time.Duration) {
+	if silence < maxPauseLimit && d.periods[1].packetCount > 0 && d.getMeanGap() > minThinGap {
+		d.pauseLimit, d.pauseExpiryTime = min(2*silence+dataReadInterval, maxPauseLimit), now.Add(pauseLifetime)
+	}
 }
 
 // isActive reports whether data has arrived lately. d may be nil.
@@ -191,7 +215,7 @@ func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh
 	readTime, period := data.previous.ReadTime, &data.periods[0]
 	if packetCount == 0 {
 		silence := readTime.Sub(max(data.silentSince, monitor.inbound.arrivalTime)) // A probe shows that the sender has only paused.
-		if !data.isMissed && data.silentSince != 0 && silence >= data.getSilenceLimit() && data.showsMisses {
+		if !data.isMissed && data.silentSince != 0 && data.isMiss(now, silence) && data.showsMisses {
 			data.isMissed, data.missTime = true, now
 			p.suspectDenseStream(now, monitor)
 			p.handleMiss(now, monitor, now, data.silentSince)
@@ -214,6 +238,9 @@ func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh
 	// The silence of an outage must not hide the next one.
 	if data.silentSince != 0 && data.previous.Expected-data.previous.Received == data.deficit {
 		period.longestSilence = max(period.longestSilence, previousReadTime.Sub(data.silentSince))
+		if data.isMissed {
+			data.recordFalseMiss(now, previousReadTime.Sub(data.silentSince))
+		}
 	}
 	period.packetCount += packetCount
 	data.deficit = data.previous.Expected - data.previous.Received
