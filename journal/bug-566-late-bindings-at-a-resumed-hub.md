@@ -1,4 +1,4 @@
-# Bug 566: bindings are late at a busy hub that resumes from a long pause (open, no time)
+# Bug 566: bindings are late at a busy hub that resumes from a long pause (an artefact of `--hub-load`)
 
 **Found by** a developer (a model), in seeds 14 and 16 of the suite's family `dark-datacenter`, with 40 gateways and the hub load of 3,000. Both also fail at 268be96. Seen only in the simulator.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Not traced. Seed 14 passes without the hub load, so the bindings probably wait behind the hub's backlog.
 
-**Test.** `TestBindingsAreExpectedToBeLateAtABusyHubThatResumes` is the expected failure.
+It ended when `--hub-load` stopped multiplying the probes between relays and the cooling of the caches ([simulated CPU time](simulated-cpu.md#the-hub-load-was-a-poor-model)).
+
+**Test.** `TestBindingsArriveInTimeAtABusyHubThatResumes`.

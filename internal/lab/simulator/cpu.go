@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // The CPU time of the daemon's loop, measured on real processes on virtual AMD EPYC cores (journal/simulated-cpu.md).
@@ -21,7 +22,7 @@ const (
 	receiveCost     = 4 * time.Microsecond   // of one packet
 	discardCost     = 1500 * time.Nanosecond // replaces receiveCost for a packet that is read but not decrypted
 	handshakeCost   = 275 * time.Microsecond // of one end
-	flowEventCost   = 3 * time.Microsecond   // of a decision or a binding, with its report to the client
+	flowEventCost   = 7 * time.Microsecond   // of a decision or a binding, with its report to the client
 	counterReadCost = 1500 * time.Nanosecond // of one path's data counters, with their samples
 	taskCost        = time.Microsecond       // of passing a task to another thread
 	signalCost      = 3 * time.Microsecond   // of waking another thread
@@ -40,6 +41,19 @@ func (p *process) charge(cost time.Duration) {
 	cost = time.Duration(float64(cost) / p.cpuSpeed)
 	p.running.idleTime += cost
 	p.cpuTime += cost
+}
+
+// chargePacket is charge for a packet to or from peer. Those between named sites are as many in a mesh of any size.
+func (p *process) chargePacket(peer mesh.SiteID, cost time.Duration) {
+	if p.loadFactor > 1 && peer != 0 && p.node.simulation.getNode(peer).site.Named {
+		cost = time.Duration(float64(cost) / p.loadFactor)
+	}
+	p.charge(cost)
+}
+
+// chargeWakeUp is charge for a wake-up after sleepTime. A slow core stands for a thread whose sleeps are loadFactor times shorter.
+func (p *process) chargeWakeUp(sleepTime time.Duration) {
+	p.charge(computeWakeUpCost(time.Duration(float64(sleepTime)/p.loadFactor)) + stepCost)
 }
 
 // findNextThread returns the thread that has waited longest or is due first, and when it can run.

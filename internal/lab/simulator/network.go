@@ -17,10 +17,10 @@ const packetCountBits = 44
 // The links' state in the current window decides loss and delay.
 func (n *node) SendDatagram(datagram mesh.Datagram) {
 	sim := n.simulation
-	n.process.charge(sendCost)
+	to, exists := sim.plan.LookupUplink(datagram.Remote.Addr())
+	n.process.chargePacket(to.Site, sendCost)
 	sendTime := n.process.running.idleTime
 	source := n.interfaces[datagram.Uplink].SendPacket(n.now, datagram.Remote, len(datagram.Payload))
-	to, exists := sim.plan.LookupUplink(datagram.Remote.Addr())
 	if !exists {
 		return
 	}

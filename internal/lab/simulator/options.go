@@ -80,22 +80,16 @@ func (o *Options) applyDefaults(siteCount int) error {
 	return nil
 }
 
-// relayPeerWeight is the number of branches that send a relay as many probes as one other relay does.
-const relayPeerWeight = 20
-
-// getLoadFactor returns the factor by which HubLoad multiplies the cost of the work of site.
-// The probes between relays do not grow with the mesh, and in a small one they are most of that work.
+// getLoadFactor returns the factor by which HubLoad multiplies the work that branches cause at site.
 func (o *Options) getLoadFactor(site *scenario.Site, sites []scenario.Site) float64 {
 	if !site.Named || o.CPUSpeed == MaxCPUSpeed {
 		return 1
 	}
-	fixedLoad := 0
-	for index := range sites {
-		if site.Relay && sites[index].Relay && sites[index].ID != site.ID {
-			fixedLoad += relayPeerWeight
-		}
+	namedCount := 0
+	for namedCount < len(sites) && sites[namedCount].Named {
+		namedCount++
 	}
-	return max(float64(o.HubLoad+fixedLoad)/float64(len(sites)+fixedLoad), 1)
+	return max(float64(o.HubLoad-namedCount)/float64(max(len(sites)-namedCount, 1)), 1)
 }
 
 func (o *Options) getCoreCount(site *scenario.Site) int {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
@@ -12,7 +13,7 @@ func TestHubLoadSlowsOnlyNamedSitesOfSmallerMesh(t *testing.T) {
 		isNamed        bool
 		expectedFactor float64
 	}{
-		"named site":  {Options{CPUSpeed: 1, HubLoad: 3000}, true, 15},
+		"named site":  {Options{CPUSpeed: 1, HubLoad: 2986}, true, 15},
 		"branch":      {Options{CPUSpeed: 1, HubLoad: 3000}, false, 1},
 		"larger mesh": {Options{CPUSpeed: 1, HubLoad: 100}, true, 1},
 		"free CPU":    {Options{CPUSpeed: MaxCPUSpeed, HubLoad: 3000}, true, 1},
@@ -25,11 +26,23 @@ func TestHubLoadSlowsOnlyNamedSitesOfSmallerMesh(t *testing.T) {
 	}
 }
 
-func TestHubLoadDoesNotMultiplyProbesBetweenRelays(t *testing.T) {
-	sites := make([]scenario.Site, 40)
-	sites[0], sites[1] = scenario.Site{ID: 1, Named: true, Relay: true}, scenario.Site{ID: 2, Relay: true}
-	if factor := (&Options{CPUSpeed: 1, HubLoad: 2980}).getLoadFactor(&sites[0], sites); factor != 50 {
-		t.Errorf("load factor %v, expected 50", factor)
+func TestHubLoadMultipliesOnlyTheWorkThatGrowsWithTheMesh(t *testing.T) {
+	const loadFactor, hub, branch = 50, 1, 2
+	sim := &simulation{nodes: []*node{{site: &scenario.Site{Named: true}}, {site: &scenario.Site{}}}}
+	for name, testCase := range map[string]struct {
+		charge       func(p *process)
+		expectedCost time.Duration
+	}{
+		"packet of a branch": {func(p *process) { p.chargePacket(branch, sendCost) }, loadFactor * sendCost},
+		"packet of a hub":    {func(p *process) { p.chargePacket(hub, sendCost) }, sendCost},
+		"cooling in a sleep": {
+			func(p *process) { p.chargeWakeUp(time.Millisecond) }, loadFactor*(warmWakeUpCost+stepCost) + time.Millisecond/coolingDivisor,
+		},
+	} {
+		p := &process{node: &node{simulation: sim}, running: &thread{}, cpuSpeed: 1.0 / loadFactor, loadFactor: loadFactor}
+		if testCase.charge(p); p.cpuTime != testCase.expectedCost {
+			t.Errorf("%s: cost %v, expected %v", name, p.cpuTime, testCase.expectedCost)
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func startEnrollment(t *testing.T, sim *simulation, site mesh.SiteID) *enrolling
 	}
 	m := &enrollingMachine{node: n}
 	m.Machine = enrollclient.NewMachine(enrollclient.Options{Token: token, Key: sim.scenario.SiteKey(site), OnWait: func(string) {}}, m, n.random)
-	n.process = &process{node: n, cpuSpeed: sim.options.CPUSpeed, cpuIdleTimes: []time.Duration{n.now}}
+	n.process = &process{node: n, cpuSpeed: sim.options.CPUSpeed, loadFactor: 1, cpuIdleTimes: []time.Duration{n.now}}
 	n.process.coreThread = &thread{process: n.process, program: m, idleTime: n.now, readTime: n.now, deadline: n.now}
 	n.process.threads = []*thread{n.process.coreThread}
 	return m

@@ -78,7 +78,7 @@ func (t *thread) runStep() {
 	p, now := t.process, t.process.node.now
 	sleepTime := now - t.idleTime
 	t.idleTime, t.deadline = now, now
-	p.charge(computeWakeUpCost(sleepTime) + stepCost)
+	p.chargeWakeUp(sleepTime)
 	if t.unreadCount == 0 {
 		t.readTime, t.unreadCount = now, len(t.bufferedPackets)
 	}
@@ -118,7 +118,7 @@ func (t *thread) readPackets(packetCount int) {
 	}
 	t.program.Prefetch(datagrams)
 	for index, received := range t.bufferedPackets[:packetCount] {
-		t.process.charge(receiveCost)
+		t.process.chargePacket(received.from.Site, receiveCost)
 		t.program.Receive(now, datagrams[index])
 		t.bufferedBytes[received.toUplink][received.urgency] -= len(received.payload) + packetOverhead
 		packetPool.Put(received)

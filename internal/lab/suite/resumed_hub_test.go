@@ -1,16 +1,14 @@
 package suite
 
 import (
-	"fmt"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/lab/simulator"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
-// The data center pauses for 21 s, in which the flows to it go to their default paths.
-func TestBindingsAreExpectedToBeLateAtABusyHubThatResumes(t *testing.T) {
+// The data center pauses for 21 s, in which the flows to it go to their default paths (bug 566).
+func TestBindingsArriveInTimeAtABusyHubThatResumes(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := simulator.Options{WorkerCount: 1, HubLoad: 3000}
@@ -18,9 +16,7 @@ func TestBindingsAreExpectedToBeLateAtABusyHubThatResumes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
 	if count := run.Violations["symmetry"]; count > 0 {
-		violation = fmt.Errorf("%d bindings took over 1 s plus a round trip, expected 0", count)
+		t.Errorf("%d bindings took over 1 s plus a round trip, expected 0", count)
 	}
-	knownbug.ExpectFailure(t, 566, violation)
 }
