@@ -64,7 +64,7 @@ func BenchmarkHub(b *testing.B) {
 		disturb func(b *testing.B)
 	}{
 		{"steady", func(*testing.B) {}}, {"pause", h.pauseHub}, {"restart", h.restartHub}, {"starvation", h.starveHub},
-		{"capacity", h.measureCapacity}, {"flood", h.floodHub}, {"churn", h.churnFlows},
+		{"capacity", h.measureCapacity}, {"flood", h.floodHub}, {"churn", h.churnFlows}, {"churn-restart", h.restartHubUnderChurn},
 		{"trunk-failure", h.failTrunk}, {"relaying", h.startRelaying},
 	} {
 		b.Run(fmt.Sprintf("peers=%d/cores=%d/%s", *hubPeerCount, len(hubCPUs), phase.name), func(b *testing.B) {

@@ -25,6 +25,8 @@ const (
 	churnFlowDuration = 2 * time.Second
 	// maxBindingDelay is what P6 allows on loopback.
 	maxBindingDelay = time.Second
+	// maxRestartTime is when that second begins at the latest after a restart.
+	maxRestartTime = 2 * time.Second
 )
 
 // churner is the state of a peer's short flows.
@@ -69,35 +71,66 @@ func (p *branch) churnFlows(now mesh.Time) mesh.Time {
 	return p.nextOpenTime
 }
 
-// churnFlows makes every peer open and close short flows, and reports how late a client of the hub's Flow API learns of them.
+func (h *hubBenchmark) setFlowRate(rate float64) {
+	h.peers.updateBranches(func(p *branch) { p.flowRate, p.nextOpenTime = rate, clock.Read().Add(rand.N(time.Second/4)) })
+}
+
+// churnFlows makes every peer open and close short flows.
 func (h *hubBenchmark) churnFlows(b *testing.B) {
-	ctx, cancel := context.WithTimeout(b.Context(), phaseDuration)
+	h.setFlowRate(*hubFlowRate)
+	defer h.setFlowRate(0)
+	h.reportBindings(b, phaseDuration, phaseDuration)
+}
+
+// restartHubUnderChurn kills the hub once it holds the flows of a steady churn.
+func (h *hubBenchmark) restartHubUnderChurn(b *testing.B) {
+	h.setFlowRate(*hubFlowRate)
+	defer h.setFlowRate(0)
+	time.Sleep(churnFlowDuration)
+	h.restartHub(b)
+	h.reportBindings(b, phaseDuration-churnFlowDuration, -maxRestartTime)
+}
+
+// reportBindings reports how late a client of the hub's Flow API learns of new flows in the next duration.
+// No delay counts from before initialAge ago, which may be negative.
+func (h *hubBenchmark) reportBindings(b *testing.B, duration, initialAge time.Duration) {
+	ctx, cancel := context.WithTimeout(b.Context(), duration)
 	defer cancel()
-	hubClient := client.New(h.hub.socketPath)
+	hubClient, startTime := client.New(h.hub.socketPath), clock.Read().Add(-initialAge)
 	defer hubClient.Close()
-	stream, err := hubClient.OpenFlowStream(ctx, false)
-	requireNoError(b, err)
-	setFlowRate := func(rate float64) {
-		h.peers.updateBranches(func(p *branch) { p.flowRate, p.nextOpenTime = rate, clock.Read().Add(rand.N(time.Second/4)) })
-	}
-	setFlowRate(*hubFlowRate)
-	defer setFlowRate(0)
 	var delays []time.Duration
-	for response, err := stream.Receive(); ctx.Err() == nil; response, err = stream.Receive() {
-		requireNoError(b, err)
-		now := encodeOpenTime(clock.Read())
-		for _, event := range response.Events {
-			if event.Kind == pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_BOUND && event.Flow.Tuple != nil {
-				delays = append(delays, time.Duration(now-netip.MustParseAddrPort(event.Flow.Tuple.Destination).Port())*time.Millisecond)
-			}
+	streamCount := 0
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		stream, err := hubClient.OpenFlowStream(ctx, true)
+		if err != nil { // The hub is starting.
+			continue
 		}
+		streamCount++
+		for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+			delays = appendBindingDelays(delays, response.Events, startTime)
+		}
+		stream.Close()
 	}
 	if len(delays) == 0 {
 		b.Fatal("the hub reported no inbound flow")
 	}
 	slices.Sort(delays)
 	timelyCount, _ := slices.BinarySearch(delays, maxBindingDelay+1)
-	b.ReportMetric(math.Round(float64(len(delays))/phaseDuration.Seconds()), "bindings/s")
+	b.ReportMetric(math.Round(float64(len(delays))/duration.Seconds()), "bindings/s")
 	b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), "binding-p99-ms")
 	b.ReportMetric(float64(len(delays)-timelyCount), "late-bindings")
+	b.ReportMetric(float64(streamCount-1), "stream-resets")
+}
+
+// appendBindingDelays appends the time since each short flow of events opened, or since startTime if that is later.
+func appendBindingDelays(delays []time.Duration, events []*pathmeshv1.FlowEvent, startTime mesh.Time) []time.Duration {
+	now := clock.Read()
+	for _, event := range events {
+		isNew := event.Kind == pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_BOUND || event.Kind == pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING
+		if tuple := event.Flow.GetTuple(); isNew && tuple != nil {
+			age := time.Duration(encodeOpenTime(now)-netip.MustParseAddrPort(tuple.Destination).Port()) * time.Millisecond
+			delays = append(delays, max(min(age, now.Sub(startTime)), 0))
+		}
+	}
+	return delays
 }
