@@ -15,6 +15,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/hosts/hoststest"
+	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
@@ -66,8 +67,8 @@ func waitForText(t *testing.T, expected string, readText func() string) {
 
 func TestGatewayProcesses(t *testing.T) {
 	runProcessTests(t, map[string]func(*testing.T, string){
-		"run": testRunOnOneHost, "hosts": testRunOnThreeHosts, "lost": testLostHostIsReported, "up": testUpAndFault,
-		"packets": testRunWithPackets, "routes": testRunWithRoutes,
+		"run": testRunOnOneHost, "hosts": testRunOnThreeHosts, "lost": testLostHostIsAFault, "up": testUpAndFault,
+		"packets": testRunWithPackets, "routes": testRunWithRoutes, "restart": testRestartedHostIsAFault,
 	})
 }
 
@@ -108,25 +109,27 @@ func testRunOnOneHost(t *testing.T, binary string) {
 	waitForText(t, "Report: "+filepath.Join(outputDirectory, "report.html"), command.readOutput)
 }
 
-func startHosts(t *testing.T, binary, outputDirectory string) (commands []*labCommand) {
+// startHosts also returns a function that starts a host again.
+func startHosts(t *testing.T, binary, outputDirectory string) (commands []*labCommand, startHost func(index int) *labCommand) {
 	var list []byte
 	for _, address := range hoststest.NewLoopbackList(t, 3) {
 		list = fmt.Appendln(list, address)
 	}
-	listPath := filepath.Join(t.TempDir(), "hosts")
+	directory := t.TempDir()
+	listPath := filepath.Join(directory, "hosts")
 	if err := os.WriteFile(listPath, list, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for index := range 3 {
-		commands = append(commands, startLabCommand(t, "run", processScenario, "--gateway-binary", binary,
-			"--output", outputDirectory, "--hosts", listPath, "--host-index", fmt.Sprint(index)))
+	startHost = func(index int) *labCommand {
+		return startLabCommand(t, "run", processScenario, "--gateway-binary", binary, "--directory", filepath.Join(directory, fmt.Sprint(index)),
+			"--output", outputDirectory, "--hosts", listPath, "--host-index", fmt.Sprint(index))
 	}
-	return commands
+	return []*labCommand{startHost(0), startHost(1), startHost(2)}, startHost
 }
 
 func testRunOnThreeHosts(t *testing.T, binary string) {
 	outputDirectory := t.TempDir()
-	commands := startHosts(t, binary, outputDirectory)
+	commands, _ := startHosts(t, binary, outputDirectory)
 	for _, command := range commands[1:] {
 		if err := command.wait(); err != nil {
 			t.Error(err)
@@ -137,19 +140,48 @@ func testRunOnThreeHosts(t *testing.T, binary string) {
 	}
 }
 
-func testLostHostIsReported(t *testing.T, binary string) {
+func testLostHostIsAFault(t *testing.T, binary string) { checkHostFault(t, binary, history.HostLost) }
+func testRestartedHostIsAFault(t *testing.T, binary string) {
+	checkHostFault(t, binary, history.HostRebooted)
+}
+
+// checkHostFault ends host 2, which has replicas, during the run.
+func checkHostFault(t *testing.T, binary string, expectedKind history.HostFaultKind) {
 	outputDirectory := t.TempDir()
-	commands := startHosts(t, binary, outputDirectory)
+	commands, startHost := startHosts(t, binary, outputDirectory)
 	waitForText(t, "fault 2 begins", commands[2].readOutput)
 	commands[2].interrupt()
+	_ = commands[2].wait() // The interrupt is an error.
+	if expectedKind == history.HostRebooted {
+		if err := startHost(2).wait(); err != nil {
+			t.Error(err)
+		}
+	}
 	if err := commands[0].wait(); err == nil {
 		t.Error("host 0 succeeded, expected an invalid run")
 	}
 	if err := commands[1].wait(); err != nil {
 		t.Error(err)
 	}
-	if reasons := readProcessHistory(t, outputDirectory).Run.InvalidReasons; len(reasons) == 0 || !strings.HasPrefix(reasons[0], "host 2") {
-		t.Errorf("invalid reasons %q, expected the loss of host 2", reasons)
+	record := readProcessHistory(t, outputDirectory)
+	index := slices.IndexFunc(record.Run.HostFaults, func(fault history.HostFault) bool { return fault.Host == 2 && fault.Kind == expectedKind })
+	if index < 0 || len(record.Run.Failures) > 0 {
+		t.Fatalf("host faults %v and failures %q, expected host 2 to be %s and no failure", record.Run.HostFaults, record.Run.Failures, expectedKind)
+	}
+	fault := record.Run.HostFaults[index]
+	for _, id := range fault.Sites {
+		site := record.Site(id)
+		hasVersionAfterwards := slices.ContainsFunc(site.Versions, func(version history.AppliedVersion) bool { return version.Time > fault.NoticeTime })
+		if !slices.Contains(site.ProcessChanges, history.ProcessChange{Time: fault.Start, State: history.ProcessStopped}) ||
+			len(site.Deliveries) == 0 || hasVersionAfterwards != (expectedKind == history.HostRebooted) {
+			t.Errorf("site %d has process changes %v, %d deliveries and versions %v, expected its records around: %v",
+				id, site.ProcessChanges, len(site.Deliveries), site.Versions, fault)
+		}
+	}
+	if result, err := report.Regenerate(outputDirectory); err != nil {
+		t.Error(err)
+	} else if result.Promises.EditDurability.Violations+result.Promises.VersionOrder.Violations > 0 {
+		t.Errorf("promises %+v, expected no lost edit and no version out of order", result.Promises)
 	}
 }
 

@@ -65,6 +65,9 @@ func (f *runFlags) runProcesses(command *cobra.Command, s *scenario.Scenario) (_
 			return nil, err
 		}
 	}
+	if len(options.Hosts) > 1 { // The time of day relates the logs of different hosts, and the faults of their machines.
+		options.Logf = log.New(command.ErrOrStderr(), "", log.Ltime|log.LUTC).Printf
+	}
 	if warning := describeExcessScale(s, options.CountCores()); warning != "" {
 		options.Logf("warning: %s", warning)
 	}

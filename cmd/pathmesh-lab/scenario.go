@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathmesh.example/pathmesh/internal/lab/hosts"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -69,10 +70,12 @@ func newScenarioCommand() *cobra.Command {
 		Short: "List the built-in scenarios, or validate one and print it as a self-contained file",
 		Example: `  pathmesh-lab scenario
   pathmesh-lab scenario herd > my-herd.yaml
-  pathmesh-lab scenario random --seed 7`,
+  pathmesh-lab scenario random --seed 7
+  pathmesh-lab scenario herd --hosts hosts.txt`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addScenarioFlags(command)
+	hostsPath := command.Flags().String("hosts", "", "print instead the gateways of each machine in this `file`, as run --hosts assigns them")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 0 {
 			_, err := fmt.Fprintln(command.OutOrStdout(), strings.Join(scenario.ListBuiltinNames(), "\n"))
@@ -82,8 +85,29 @@ func newScenarioCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if *hostsPath != "" {
+			return printAssignment(command, expanded.Topology, *hostsPath)
+		}
 		_, err = command.OutOrStdout().Write(expanded.Source())
 		return err
 	}
 	return command
+}
+
+// printAssignment prints one line for each host: its index, its address and its gateways.
+func printAssignment(command *cobra.Command, topology *scenario.Topology, hostsPath string) error {
+	list, err := hosts.ReadList(command.Context(), hostsPath)
+	if err != nil {
+		return err
+	}
+	lines := make([]string, len(list))
+	for index, host := range list {
+		lines[index] = fmt.Sprint(index, " ", host.Address)
+	}
+	hostIndexes := hosts.AssignSites(topology, list)
+	for _, site := range topology.Sites {
+		lines[hostIndexes[site.ID]] += " " + site.Name
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), strings.Join(lines, "\n"))
+	return err
 }

@@ -81,6 +81,9 @@ func (p *Plane) applySchedules(now time.Duration) {
 			continue // the local process does not have the keys
 		}
 		s := p.ensureClass(schedule.Path.Reverse(schedule.Sender), schedule.IsExpedited)
+		if schedule.Time < s.inbound.schedule.Time {
+			continue // a later one has overtaken it between two hosts
+		}
 		p.drawStream(s, schedule.Time)
 		s.inbound.schedule = schedule
 		topology := p.options.Environment.Network.Topology()

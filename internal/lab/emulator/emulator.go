@@ -56,13 +56,15 @@ type Options struct {
 
 // Emulator forwards packets between gateways. It is safe for concurrent use.
 type Emulator struct {
-	options    Options
-	plan       underlay.AddressPlan
-	isLocal    []bool                    // by site ID
-	processes  []processState            // by site ID
-	uplinks    [][mesh.MaxUplinks]uplink // by site ID; one array, so that it spans few pages
-	shards     []*shard
-	deliveries []siteDelivery // owned by recordDeliveries
+	options   Options
+	plan      underlay.AddressPlan
+	isLocal   []bool                    // by site ID
+	processes []processState            // by site ID
+	uplinks   [][mesh.MaxUplinks]uplink // by site ID; one array, so that it spans few pages
+	shards    []*shard
+
+	recordMutex sync.Mutex // serializes RecordDeliveries, and guards deliveries
+	deliveries  []siteDelivery
 
 	updateMutex      sync.Mutex    // serializes UpdateNetwork
 	backlogDropCount atomic.Uint64 // packets that exceeded maxBacklog or were not forwarded, since DrainStatistics
@@ -111,7 +113,7 @@ func (e *Emulator) Run(ctx context.Context) error {
 	}
 	e.runRecorder(ctx)
 	err := group.Wait()
-	e.recordDeliveries()
+	e.RecordDeliveries()
 	return err
 }
 

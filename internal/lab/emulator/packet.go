@@ -73,11 +73,11 @@ func parseFrame(frame []byte, plan underlay.AddressPlan) (packet, error) {
 	return p, nil
 }
 
-// RecordDroppedFrame takes a frame of Options.ForwardPacket that this host could not pass on. It does not retain frame.
+// RecordDroppedFrame takes a frame of Options.ForwardPacket that may have been lost between two hosts. It does not retain frame.
 func (e *Emulator) RecordDroppedFrame(frame []byte) error {
 	p, err := parseFrame(frame, e.plan)
 	if err == nil {
-		e.recordDrop(&p)
+		e.recordDrop(&p, min(e.options.Now(), max(p.sendTime, p.dueTime)+maxBacklog))
 	}
 	return err
 }
@@ -90,6 +90,9 @@ func (e *Emulator) InjectPacket(frame []byte) error {
 	}
 	if !e.isLocal[p.getNextSite()] {
 		return fmt.Errorf("packet from %s to %s belongs to no site of this host", p.source, p.destination)
+	}
+	if e.isCutOff(&p) {
+		return nil
 	}
 	shard := e.shards[e.options.Sockets.sharding.selectShard(p.tunnel)]
 	shard.mutex.Lock()

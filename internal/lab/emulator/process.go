@@ -8,7 +8,10 @@ import (
 
 // processState tracks whether a local site has bound its sockets. Until it has, its packets are recorded but not
 // sent: for each, the kernel would search all sockets of the gateways' port and then answer with an ICMP error.
-type processState struct{ phase atomic.Int32 }
+type processState struct {
+	phase    atomic.Int32
+	isCutOff atomic.Bool // applies to the sites of all hosts
+}
 
 const (
 	phaseListening = iota
@@ -29,3 +32,13 @@ func (s *processState) recordSend() {
 }
 
 func (s *processState) isListening() bool { return s.phase.Load() == phaseListening }
+
+// SetCutOff makes the emulator discard, or pass again, the packets between site and the sites of all hosts but its own.
+func (e *Emulator) SetCutOff(site mesh.SiteID, isCutOff bool) {
+	e.processes[site].isCutOff.Store(isCutOff)
+}
+
+// isCutOff takes a packet that passes between two hosts. One that is not transmitted yet is still on its sender's machine.
+func (e *Emulator) isCutOff(p *packet) bool {
+	return p.dueTime != 0 && (e.processes[p.tunnel.From.Site].isCutOff.Load() || e.processes[p.tunnel.To.Site].isCutOff.Load())
+}

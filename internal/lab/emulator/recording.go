@@ -29,15 +29,17 @@ func (e *Emulator) runRecorder(ctx context.Context) {
 	for ticks := time.Tick(recordInterval); ; {
 		select {
 		case <-ticks:
-			e.recordDeliveries()
+			e.RecordDeliveries()
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// recordDeliveries keeps each tunnel's deliveries in order, because one shard makes them all. Calls must be serialized.
-func (e *Emulator) recordDeliveries() {
+// RecordDeliveries calls Options.RecordDelivery for all packets so far. Those of a tunnel are in order, because one shard delivers them all.
+func (e *Emulator) RecordDeliveries() {
+	e.recordMutex.Lock()
+	defer e.recordMutex.Unlock()
 	for _, shard := range e.shards {
 		shard.mutex.Lock()
 		e.deliveries, shard.deliveries = shard.deliveries, e.deliveries[:0]

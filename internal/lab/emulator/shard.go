@@ -145,7 +145,7 @@ func (s *shard) acceptPackets(now time.Duration, packets []packet) {
 	timely := slices.DeleteFunc(packets, func(p packet) bool {
 		isStale := now-max(p.sendTime, p.dueTime) > maxBacklog
 		if isStale {
-			e.recordDrop(&p)
+			e.recordDrop(&p, now)
 		}
 		return isStale
 	})
@@ -167,9 +167,12 @@ func (s *shard) acceptPackets(now time.Duration, packets []packet) {
 func (s *shard) routePacket(p *packet) {
 	switch site := p.getNextSite(); {
 	case !s.emulator.isLocal[site]:
+		if s.emulator.isCutOff(p) {
+			return
+		}
 		s.frame = p.appendFrame(s.frame[:0])
 		if !s.emulator.options.ForwardPacket(site, s.frame, p.dueTime) {
-			s.emulator.recordDrop(p)
+			s.emulator.recordDrop(p, s.emulator.options.Now())
 		}
 	case p.dueTime != 0:
 		s.queue.addPacket(*p)

@@ -80,10 +80,10 @@ func (e *Emulator) DrainStatistics() (Statistics, error) {
 // DrainDisturbances returns the late and dropped packets since the previous call. A socket's drops appear after DrainStatistics.
 func (e *Emulator) DrainDisturbances() []history.Disturbance { return e.disturbances.Drain() }
 
-func (e *Emulator) recordDrop(p *packet) {
+func (e *Emulator) recordDrop(p *packet, dropTime time.Duration) {
 	e.backlogDropCount.Add(1)
 	e.disturbances.Add(history.Disturbance{
-		Start: p.sendTime, End: max(p.sendTime, p.dueTime, e.options.Now()),
+		Start: p.sendTime, End: max(p.sendTime, p.dueTime, dropTime),
 		Kind: history.DisturbanceLoss, Site: p.tunnel.To.Site, Peer: p.tunnel.From.Site,
 	})
 }

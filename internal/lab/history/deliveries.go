@@ -66,6 +66,10 @@ type deliveryLog struct {
 	tunnels       []tunnelState
 	periods       []DeliveryPeriod
 	restartTimes  map[mesh.SiteID]time.Duration // the latest of each sender
+
+	// drainUpdates has reported the first reportedCount periods, those with openIndexes as open.
+	reportedCount int32
+	openIndexes   []int32
 }
 
 func (l *deliveryLog) addRestart(sender mesh.SiteID, restartTime time.Duration) {

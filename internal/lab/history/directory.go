@@ -185,6 +185,7 @@ func Read(directory string) (*History, error) {
 		return nil, err
 	}
 	h := &History{Run: run.Run, Scenario: expanded, Sites: make([]Site, len(expanded.Topology.Sites))}
+	h.appendHostEvents()
 	files := h.listRecordFiles(*run)
 	errs := parallel.Map(files, func(file recordFile) error { return file.read(getRecordPath(directory, file.name)) })
 	if err := cmp.Or(errs...); err != nil {

@@ -28,7 +28,7 @@ type History struct {
 	Throttles []Throttle
 	// Disturbances is in order of Start. It is empty in a simulation.
 	Disturbances []Disturbance
-	Sites        []Site // Sites[i] belongs to site ID i+1; it is the zero value if the site's host was lost
+	Sites        []Site // Sites[i] belongs to site ID i+1
 }
 
 // Site returns the records of the site with the given ID, which must exist.
@@ -80,8 +80,10 @@ type Run struct {
 	HostCount        int      `json:"host_count"`
 	// InvalidReasons is empty unless the lab fell behind, dropped packets or lost a host.
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
-	// Failures are the InvalidReasons that no Disturbance describes: gateways that crashed and hosts that were lost.
+	// Failures are the InvalidReasons that no Disturbance describes: gateways that crashed, and records that are missing.
 	Failures []string `json:"failures,omitempty"`
+	// HostFaults is in order of Start. Each is also an event of the history's scenario, after those of its file.
+	HostFaults []HostFault `json:"host_faults,omitempty"`
 	// StartupTime is the time from the launch of the first gateway until all were ready.
 	StartupTime time.Duration `json:"startup_ns"`
 	// RampPeriod is the longest Scenario.RampPeriod of any host.

@@ -33,6 +33,7 @@ func (h *History) Validate() error {
 		v.policyNames[spec.Name] = true
 	}
 	return cmp.Or(
+		validateRecords("host fault", h.Run.HostFaults, v.validateHostFault),
 		validateRecords("fault", h.Faults, v.validateFault),
 		validateRecords("link sample", h.Links, v.validateLinkSample),
 		validateRecords("throttle", h.Throttles, v.validateThrottle),

@@ -10,18 +10,19 @@ import (
 
 // A frame is its kind (1 byte), the payload length (4 bytes, big-endian) and the payload.
 //
-// The dialer's first frame is a hello: protocol version (8 bytes), host index (8) and run
-// digest (32). The listener answers with a hello whose payload is empty, or is the reason
-// for a refusal. After that, frames flow in both directions.
+// The dialer's first frame is a hello: the four fields of that type (8 bytes each) and the run digest (32).
+// The listener answers with a hello that holds its process ID (8), the dialer's restart count (8)
+// and the reason for a refusal, if any. After that, frames flow in both directions.
 //
 // The payload of a kindForward frame is the destination's index (2 bytes), the due time (8), the inner kind (1) and the inner payload.
 const (
-	protocolVersion   = 4
+	protocolVersion   = 5
 	frameHeaderSize   = 5
 	forwardHeaderSize = 11
-	helloSize         = 48
-	maxRefusalSize    = 1 << 10
-	// maxFrameSize holds the records of a hub with 30,000 peers.
+	helloSize         = 64
+	replyHeaderSize   = 16
+	maxReplySize      = 1 << 10
+	// maxFrameSize holds the records that a stalled hub sends at once.
 	maxFrameSize = 1 << 30
 )
 

@@ -41,6 +41,15 @@ func (g grid) selectNextHop(source, destination int) int {
 	return inLowerRow
 }
 
+// selectOtherHop returns the neighbor of both source and destination that selectNextHop does not, or else the same result.
+func (g grid) selectOtherHop(source, destination int) int {
+	nextHop := g.selectNextHop(source, destination)
+	if otherHop := source + destination - nextHop; nextHop != destination && otherHop < g.hostCount {
+		return otherHop
+	}
+	return nextHop
+}
+
 // getParent returns the neighbor above a host other than the root, in a tree whose root is host 0.
 func (g grid) getParent(index int) int {
 	if g.areNeighbors(index, rootIndex) {

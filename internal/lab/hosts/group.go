@@ -1,20 +1,23 @@
 // Package hosts connects the machines of a lab run. Every host runs the same
 // command and plays its own sites. Hosts exchange data, never commands:
 //
-//	packets                         through a grid, with at most one host between the sender's and the receiver's
-//	link loads and link states      up and down a tree whose root is host 0
-//	clock probes, barriers, results directly with host 0
+//	packets and data schedules             through a grid, normally with at most one host between the two ends
+//	link states                            down a tree whose root is host 0
+//	clock probes, outages, barriers,
+//	link loads and records                 directly with host 0
 //
-// All of it travels as frames on one TCP connection for each pair of neighbors,
+// All of it travels as frames on one TCP connection for each pair of peers,
 // so the real network's loss and MTU never appear as emulated loss. A run on one
 // machine is a group of one host, which opens no socket.
+//
+// During a run, any host but the root may fall silent, return or restart. The root declares each such [Outage].
 package hosts
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -27,9 +30,13 @@ const (
 	// rootIndex is the host that owns the clock, the link queues and the report.
 	rootIndex = 0
 
-	defaultJoinTimeout    = 2 * time.Minute
-	defaultSilenceTimeout = 30 * time.Second
-	closeTimeout          = time.Second
+	defaultJoinTimeout = 2 * time.Minute
+	closeTimeout       = time.Second
+
+	// Some networks set up a route for each new pair of machines, and delay it by seconds if many ask at once.
+	// So the root gets a new connection every rootDialInterval, and all other hosts together one every neighborDialInterval.
+	rootDialInterval     = 4 * time.Millisecond
+	neighborDialInterval = 200 * time.Microsecond
 )
 
 // Kind is the type of a frame.
@@ -41,8 +48,9 @@ const (
 	KindLoad
 	KindLinkStates
 	KindSchedules
-	KindResult
-	// KindDroppedPacket is a KindPacket that this host could not forward. It is never sent.
+	KindRecords
+	KindLinkStateRequest
+	// KindDroppedPacket is a KindPacket that this host could not pass on, or wrote shortly before its connection broke. It is never sent.
 	KindDroppedPacket
 
 	kindHello
@@ -52,6 +60,8 @@ const (
 	kindBarrierRelease
 	kindHeartbeat
 	kindForward
+	kindStream
+	kindOutage
 )
 
 // Options configures a Group.
@@ -61,39 +71,70 @@ type Options struct {
 	Index int
 	// RunDigest identifies the scenario and its options. Hosts with different digests refuse each other.
 	RunDigest [32]byte
-	// JoinTimeout is how far apart hosts may start. The default is 2 minutes.
+	// JoinTimeout is how far apart hosts may start, and how long one waits for a silent root. The default is 2 minutes.
 	JoinTimeout time.Duration
-	// SilenceTimeout is how long a host may send nothing before it is lost. The default is 30 s.
-	SilenceTimeout time.Duration
 }
 
-// Handler receives the frames of the exported kinds, in order for each sender and
-// concurrently for different senders. payload is valid only during the call. After
-// an error, the sender is lost. For a forwarded frame, senderIndex is the last hop.
-type Handler func(senderIndex int, kind Kind, payload []byte) error
+// Handler receives what happens in a group. Its methods are called concurrently.
+type Handler interface {
+	// HandleFrame receives the frames of the exported kinds, in order for each peer. payload is valid
+	// only during the call. An error stops the group. For a forwarded frame, senderIndex is the last hop.
+	HandleFrame(senderIndex int, kind Kind, payload []byte) error
+	// HandleOutage is called when an outage of any host, this one included, begins and when it ends. Calls are serialized.
+	// A host that was disconnected gets only the latest state of each host, possibly for a second time.
+	HandleOutage(outage Outage)
+	// HandleIsolation is called when this host has stopped to hear all others, and when it hears the root again.
+	HandleIsolation(isIsolated bool)
+	// HandleReconnection is called when a neighbor is connected again. The frames on the previous connection may be lost.
+	HandleReconnection(hostIndex int)
+}
+
+// phase is the part of a run that a group is in. It only advances.
+type phase int32
+
+const (
+	phaseJoining phase = iota
+	phaseStarting
+	phaseRunning // only now are there outages
+	phaseFinishing
+)
 
 // Group is one host's view of the run's hosts. It is safe for concurrent use.
 type Group struct {
-	options             Options
-	handler             Handler
+	options Options
+	handler Handler
+	// processID distinguishes this process from others with the same host index. It is never 0.
+	processID    int64
+	restartCount atomic.Int64 // of this host, as the root counts it
+	phase        atomic.Int32
+
 	clock               clock
 	grid                grid
 	peers               []*peer // by host index; nil for a host to which this one has no connection
 	neighbors, children []*peer // in the grid, and in the tree
-	ctx                 context.Context
-	cancel              context.CancelCauseFunc
-	workers             sync.WaitGroup
+	stream              rootStream
+	outages             outageTable
+	barriers            barrierTable
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
 }
 
 // peer is a neighbor in the grid. Every host is also a peer of the root.
 type peer struct {
-	index         int
-	ctx           context.Context // canceled, with the cause, when the host is lost
-	markLost      context.CancelCauseFunc
-	outbox        outbox
-	connected     chan struct{} // closed once frames flow
-	barrierValues chan int64
-	hasConnection atomic.Bool // either end has begun to open it
+	index  int
+	outbox outbox
+	liveness
+	// needsBroadcast means that this host is the root, and stands in for the peer's silent parent in the tree.
+	needsBroadcast atomic.Bool
+
+	// acceptMutex serializes the replacement of the peer's connection. connectionMutex is held while one is served.
+	acceptMutex, connectionMutex sync.Mutex
+	// processID is that of the peer's latest connection, or 0 before the first.
+	processID atomic.Int64
+	// receivedCount counts the frames of the peer's rootStream. It is guarded by connectionMutex.
+	receivedCount int64
 }
 
 // NewGroup returns a group that is not connected yet. Its Context derives from ctx.
@@ -103,17 +144,18 @@ func NewGroup(ctx context.Context, options Options) (*Group, error) {
 		return nil, fmt.Errorf("host index %d, expected 0 to %d", options.Index, hostCount-1)
 	}
 	options.JoinTimeout = cmp.Or(options.JoinTimeout, defaultJoinTimeout)
-	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
-	g := &Group{options: options, grid: newGrid(hostCount), peers: make([]*peer, hostCount)}
+	g := &Group{options: options, processID: rand.Int64() | 1, grid: newGrid(hostCount), peers: make([]*peer, hostCount)}
 	g.clock.startTime, g.clock.synchronized = time.Now(), make(chan struct{})
+	g.outages.isActive = make([]atomic.Bool, hostCount)
+	g.barriers.initialize()
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(g.ctx, g.barriers.wakeWaiters)
 	for index := range g.peers {
 		isNeighbor := g.grid.areNeighbors(index, options.Index)
 		if !isNeighbor && (index == rootIndex) == g.IsRoot() {
 			continue
 		}
-		p := &peer{index: index, connected: make(chan struct{}), barrierValues: make(chan int64, 1), outbox: outbox{ready: make(chan struct{}, 1)}}
-		p.ctx, p.markLost = context.WithCancelCause(g.ctx)
+		p := &peer{index: index, outbox: outbox{ready: make(chan struct{}, 1)}}
 		g.peers[index] = p
 		if isNeighbor {
 			g.neighbors = append(g.neighbors, p)
@@ -126,6 +168,7 @@ func NewGroup(ctx context.Context, options Options) (*Group, error) {
 }
 
 // Join connects the group, synchronizes the clock and waits for all hosts. It fails if any host is missing.
+// If the run has begun, it waits for the root alone, and RestartCount is positive afterwards.
 func (g *Group) Join(handler Handler) error {
 	if len(g.peers) == 1 {
 		return nil
@@ -137,78 +180,84 @@ func (g *Group) Join(handler Handler) error {
 		return fmt.Errorf("listen for the other hosts: %w", err)
 	}
 	g.workers.Go(func() { g.acceptConnections(listener) })
-	if g.IsRoot() {
-		// Every host connects to the root now. One that later starts the next run must wait for that run's root.
-		defer listener.Close()
-	} else {
-		root := g.peers[rootIndex]
-		context.AfterFunc(root.ctx, func() { g.cancel(g.describeLoss(root)) })
-	}
-	if err := g.connectPeers(g.listMonitoredPeers()); err != nil {
-		return err
-	}
+	g.workers.Go(g.runMonitor)
 	if !g.IsRoot() {
-		g.workers.Go(g.probeClock)
+		g.workers.Go(func() { g.maintainConnection(g.peers[rootIndex], time.Duration(g.options.Index)*rootDialInterval) })
 		select {
 		case <-g.clock.synchronized:
 		case <-g.ctx.Done():
 			return context.Cause(g.ctx)
 		}
 	}
-	if _, err := g.ReduceMax(0); err != nil {
+	if _, err := g.ReduceMax("connection to host 0", 0); err != nil {
 		return err
 	}
-	if err := g.connectPeers(g.neighbors); err != nil {
+	g.phase.Store(int32(phaseStarting))
+	g.dialNeighbors()
+	if g.RestartCount() > 0 {
+		return nil
+	}
+	if err := g.waitForNeighbors(); err != nil {
 		return err
 	}
-	if _, err := g.ReduceMax(0); err != nil {
-		return err
-	}
-	return errors.Join(g.ListLostHosts()...)
+	_, err = g.ReduceMax("connections to neighbors", 0)
+	return err
 }
 
-// connectPeers waits for at most JoinTimeout until all of peers are connected. Of two hosts, the one with the higher index dials.
-func (g *Group) connectPeers(peers []*peer) error {
-	for _, p := range peers {
-		if p.index < g.options.Index && !p.hasConnection.Swap(true) {
-			g.workers.Go(func() { p.markLost(g.connectPeer(p)) })
+// dialNeighbors opens the connections one after another. Of two hosts, the one with the higher index dials.
+func (g *Group) dialNeighbors() {
+	interval := time.Duration(len(g.peers)) * neighborDialInterval / 2
+	if g.RestartCount() > 0 {
+		interval = 0
+	}
+	var delay time.Duration
+	for _, p := range slices.Backward(g.neighbors) { // From the nearest, so that no host is the first of many.
+		if p.index < g.options.Index && p.index != rootIndex {
+			startDelay := delay + rand.N(interval+1)
+			g.workers.Go(func() { g.maintainConnection(p, startDelay) })
+			delay += interval
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), g.options.JoinTimeout)
-	defer cancel()
-	for _, p := range peers {
-		select {
-		case <-p.connected:
-		case <-p.ctx.Done():
-		case <-ctx.Done():
-		}
-		if !p.isConnected() {
-			p.markLost(fmt.Errorf("no connection within %v", g.options.JoinTimeout))
-		}
-	}
-	if g.ctx.Err() != nil {
-		return context.Cause(g.ctx)
-	}
-	return errors.Join(g.ListLostHosts()...)
 }
 
-func (p *peer) isConnected() bool {
+func (g *Group) waitForNeighbors() error {
+	for deadline := time.Now().Add(g.options.JoinTimeout); ; {
+		index := slices.IndexFunc(g.neighbors, func(p *peer) bool { return !p.isConnected.Load() })
+		switch {
+		case index < 0:
+			return nil
+		case time.Now().After(deadline):
+			return fmt.Errorf("no connection with %s within %v", g.describeHost(g.neighbors[index].index), g.options.JoinTimeout)
+		case !g.sleep(pollInterval):
+			return context.Cause(g.ctx)
+		}
+	}
+}
+
+// sleep returns false if the group stops first.
+func (g *Group) sleep(duration time.Duration) bool {
 	select {
-	case <-p.connected:
+	case <-time.After(duration):
 		return true
-	default:
+	case <-g.ctx.Done():
 		return false
 	}
 }
 
-// Close sends the queued frames, then closes all connections.
+// BeginRun makes a host that falls silent from now on an Outage. Before, it stops the group.
+func (g *Group) BeginRun() { g.phase.Store(int32(phaseRunning)) }
+
+// EndRun makes the root declare no further Outage, and admit no restarted host.
+func (g *Group) EndRun() { g.phase.Store(int32(phaseFinishing)) }
+
+func (g *Group) getPhase() phase { return phase(g.phase.Load()) }
+
+// Close closes all connections. The root first lets the others disconnect, so that none misses the last barrier's release.
 func (g *Group) Close() {
-	lingerTimer := time.AfterFunc(closeTimeout, func() { g.cancel(net.ErrClosed) })
-	defer lingerTimer.Stop()
-	for _, p := range g.listMonitoredPeers() {
-		g.flushOutbox(p.index)
-		if g.IsRoot() && p.isConnected() {
-			<-p.ctx.Done() // The root disconnects last, so that no host misses the last barrier's release.
+	isWaiting := func(p *peer) bool { return p != nil && !p.isSilent() }
+	for deadline := time.Now().Add(closeTimeout); g.IsRoot() && slices.ContainsFunc(g.peers, isWaiting) && time.Now().Before(deadline); {
+		if !g.sleep(pollInterval) {
+			break
 		}
 	}
 	g.cancel(net.ErrClosed)
@@ -227,53 +276,27 @@ func (g *Group) Index() int { return g.options.Index }
 // IsRoot reports whether this is host 0.
 func (g *Group) IsRoot() bool { return g.options.Index == rootIndex }
 
-// SendToParent sends a frame one level up the tree. This host must not be the root.
-func (g *Group) SendToParent(kind Kind, payload []byte) {
-	g.Send(g.grid.getParent(g.options.Index), kind, payload)
-}
+// RestartCount returns how many processes had this host's index in the run before this one.
+func (g *Group) RestartCount() int { return int(g.restartCount.Load()) }
 
-// SendToChildren sends a frame one level down the tree.
+// SendToChildren sends a frame one level down the tree. The root also sends it to each host whose parent
+// is silent. So a host may get a frame twice or out of order, and misses some while a parent falls silent.
 func (g *Group) SendToChildren(kind Kind, payload []byte) {
 	for _, child := range g.children {
 		g.Send(child.index, kind, payload)
 	}
-}
-
-// TreeDepth returns the number of levels between this host and the root.
-func (g *Group) TreeDepth() (depth int) {
-	for index := g.options.Index; index != rootIndex; index = g.grid.getParent(index) {
-		depth++
+	if !g.IsRoot() {
+		return
 	}
-	return depth
-}
-
-// SendToRoot sends a frame to host 0 and waits until it is written, so that bulk data needs little memory.
-func (g *Group) SendToRoot(kind Kind, payload []byte) {
-	g.Send(rootIndex, kind, payload)
-	g.flushOutbox(rootIndex)
-}
-
-// ListLostHosts describes each host with which this host can no longer exchange frames.
-func (g *Group) ListLostHosts() []error {
-	var losses []error
-	for _, p := range g.peers {
-		if p != nil && p.ctx.Err() != nil {
-			losses = append(losses, g.describeLoss(p))
+	for _, p := range g.peers[1:] {
+		if p.needsBroadcast.Load() {
+			g.Send(p.index, kind, payload)
 		}
 	}
-	return losses
 }
 
-// listMonitoredPeers returns the hosts with which this host exchanges clock probes and barrier values.
-func (g *Group) listMonitoredPeers() []*peer {
-	if g.IsRoot() {
-		return g.peers[1:]
-	}
-	return g.peers[:1]
-}
-
-func (g *Group) describeLoss(p *peer) error {
-	return fmt.Errorf("host %d (%s) was lost: %w", p.index, g.options.Hosts[p.index].Address, context.Cause(p.ctx))
+func (g *Group) describeHost(index int) string {
+	return fmt.Sprintf("host %d (%s)", index, g.options.Hosts[index].Address)
 }
 
 // getBindAddress returns this host's listed address if all hosts are on loopback. Otherwise it returns the zero

@@ -44,10 +44,34 @@ func runOnEach(groups []*Group, run func(*Group)) {
 	running.Wait()
 }
 
+// frameHandler passes frames to handle, and ignores everything else.
+type frameHandler struct {
+	group  *Group
+	handle func(*Group, Kind, []byte)
+}
+
+func (h frameHandler) HandleFrame(_ int, kind Kind, payload []byte) error {
+	h.handle(h.group, kind, payload)
+	return nil
+}
+
+func (frameHandler) HandleOutage(Outage)    {}
+func (frameHandler) HandleIsolation(bool)   {}
+func (frameHandler) HandleReconnection(int) {}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out before %s", description)
+		}
+	}
+}
+
 func joinGroups(t *testing.T, groups []*Group, handleFrame func(*Group, Kind, []byte)) {
 	t.Helper()
 	runOnEach(groups, func(group *Group) {
-		if err := group.Join(func(_ int, kind Kind, payload []byte) error { handleFrame(group, kind, payload); return nil }); err != nil {
+		if err := group.Join(frameHandler{group: group, handle: handleFrame}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -67,7 +91,7 @@ func TestHostsAgreeOnClockAndBarrierValue(t *testing.T) {
 	groups := newGroups(t, 4, Options{})
 	joinGroups(t, groups, nil)
 	runOnEach(groups, func(group *Group) {
-		if value, err := group.ReduceMax(int64(group.Index() % 3)); value != 2 || err != nil {
+		if value, err := group.ReduceMax("test", int64(group.Index()%3)); value != 2 || err != nil {
 			t.Errorf("host %d: barrier value %d (error %v), expected 2", group.Index(), value, err)
 		}
 		before, reading, after := groups[0].Now(), group.Now(), groups[0].Now()
@@ -86,9 +110,7 @@ func TestTreeConnectsEveryHostToTheRoot(t *testing.T) {
 			replies <- payload[0]
 		case kind == KindLinkStates:
 			group.SendToChildren(kind, payload)
-			group.SendToParent(KindLoad, []byte{byte(group.Index())})
-		default:
-			group.SendToParent(kind, payload)
+			group.QueueForRoot(KindLoad, []byte{byte(group.Index())})
 		}
 	})
 	groups[0].SendToChildren(KindLinkStates, nil)
@@ -103,10 +125,8 @@ func TestTreeConnectsEveryHostToTheRoot(t *testing.T) {
 }
 
 func TestUrgentFrameMakesItsBatchDue(t *testing.T) {
-	groups := newGroups(t, 3, Options{})
-	payloads := make(chan string, 2)
-	joinGroups(t, groups, func(_ *Group, _ Kind, payload []byte) { payloads <- string(payload) })
-	sender := groups[1]
+	sender := newGroups(t, 3, Options{})[1] // It does not join, so no heartbeat writes the batch early.
+	sender.peers[2].outbox.open(&net.TCPConn{})
 	box, startTime := &sender.peers[2].outbox, sender.Now()
 	sender.QueueFrame(2, KindPacket, []byte("distant"), startTime+time.Hour)
 	if box.isDue(int64(startTime+maxBatchDelay)-1) || !box.isDue(int64(sender.Now()+maxBatchDelay)) {
@@ -114,42 +134,8 @@ func TestUrgentFrameMakesItsBatchDue(t *testing.T) {
 	}
 	sender.QueueFrame(2, KindPacket, []byte("urgent"), sender.Now()+transitAllowance)
 	sender.WriteDueBatches()
-	for _, expected := range []string{"distant", "urgent"} {
-		select {
-		case payload := <-payloads:
-			if payload != expected {
-				t.Errorf("payload %q, expected %q", payload, expected)
-			}
-		case <-time.After(30 * time.Second):
-			t.Fatalf("no frame, expected %q", expected)
-		}
-	}
-}
-
-func TestBarrierContinuesWithoutLostHost(t *testing.T) {
-	for name, loseHost := range map[string]func(*testing.T, *Group){
-		"disconnected": func(_ *testing.T, group *Group) { group.Close() },
-		"silent": func(t *testing.T, group *Group) {
-			group.peers[rootIndex].outbox.mutex.Lock()
-			t.Cleanup(group.peers[rootIndex].outbox.mutex.Unlock)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			groups := newGroups(t, 3, Options{SilenceTimeout: 3 * time.Second})
-			joinGroups(t, groups, nil)
-			loseHost(t, groups[2])
-			runOnEach(groups[:2], func(group *Group) {
-				if value, err := group.ReduceMax(int64(group.Index())); value != 1 || err != nil {
-					t.Errorf("host %d: barrier value %d (error %v), expected 1", group.Index(), value, err)
-				}
-			})
-			losses := groups[0].ListLostHosts()
-			if len(losses) != 1 {
-				t.Fatalf("lost hosts %v, expected one", losses)
-			}
-			assertErrorContains(t, losses[0], "host 2")
-		})
+	if len(box.ready) != 1 || !bytes.HasSuffix(box.frames, appendFrame(appendFrame(nil, KindPacket, []byte("distant")), KindPacket, []byte("urgent"))) {
+		t.Errorf("%d wake-ups for the frames %q, expected one for both in order", len(box.ready), box.frames)
 	}
 }
 
@@ -157,14 +143,14 @@ func TestLossOfRootStopsOtherHosts(t *testing.T) {
 	groups := newGroups(t, 2, Options{})
 	joinGroups(t, groups, nil)
 	groups[0].cancel(nil)
-	_, err := groups[1].ReduceMax(0)
+	_, err := groups[1].ReduceMax("test", 0)
 	assertErrorContains(t, err, "host 0")
 	assertErrorContains(t, context.Cause(groups[1].Context()), "was lost")
 }
 
 func TestJoinNamesMissingHost(t *testing.T) {
 	for index, expected := range []string{"host 1", "host 0"} {
-		assertErrorContains(t, newGroups(t, 2, Options{JoinTimeout: 50 * time.Millisecond})[index].Join(nil), expected)
+		assertErrorContains(t, newGroups(t, 2, Options{JoinTimeout: 50 * time.Millisecond})[index].Join(frameHandler{}), expected)
 	}
 }
 
@@ -172,9 +158,9 @@ func TestRootRefusesOtherRunsAndUnlistedAddresses(t *testing.T) {
 	groups := newGroups(t, 2, Options{})
 	var joining sync.WaitGroup
 	t.Cleanup(joining.Wait)
-	joining.Go(func() { _ = groups[0].Join(nil) })
+	joining.Go(func() { _ = groups[0].Join(frameHandler{}) })
 	groups[1].options.RunDigest[0] = 1
-	assertErrorContains(t, groups[1].Join(nil), "the scenario, seed, scale")
+	assertErrorContains(t, groups[1].Join(frameHandler{}), "the scenario, seed, scale")
 
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
 	connection, err := dialer.Dial("tcp", groups[0].options.Hosts[0].Address.String())
@@ -192,7 +178,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(appendFrame(nil, KindLoad, []byte("load")))
 	f.Add([]byte{0, 255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		kind, payload, err := readFrame(bytes.NewReader(data), nil, maxRefusalSize)
+		kind, payload, err := readFrame(bytes.NewReader(data), nil, maxReplySize)
 		if err == nil && !bytes.HasPrefix(data, appendFrame(nil, kind, payload)) {
 			t.Errorf("frame %x does not encode to itself", data)
 		}
@@ -210,7 +196,7 @@ func TestHostMayStartTheNextRunBeforeTheRoot(t *testing.T) {
 		next, err := NewGroup(t.Context(), previous.options)
 		if err == nil {
 			t.Cleanup(next.Close)
-			err = next.Join(nil)
+			err = next.Join(frameHandler{})
 		}
 		if err != nil {
 			t.Error(err)
@@ -249,12 +235,12 @@ func TestFramesReachEveryHostOfAGridInOrder(t *testing.T) {
 func TestForwardingHostReportsThePacketThatItDrops(t *testing.T) {
 	group := newGroups(t, 3, Options{})[1]
 	var dropped []byte
-	group.handler = func(_ int, kind Kind, payload []byte) error {
+	group.handler = frameHandler{handle: func(_ *Group, kind Kind, payload []byte) {
 		if kind == KindDroppedPacket {
 			dropped = append(dropped, payload...)
 		}
-		return nil
-	}
+	}}
+	group.peers[2].outbox.open(&net.TCPConn{})
 	for _, payload := range [][]byte{make([]byte, maxOutboxSize), []byte("excess")} {
 		frame := addressedFrame{destination: 2, kind: KindPacket, payload: payload}.appendFor(nil, 1)
 		if err := group.forwardFrame(group.peers[0], frame[frameHeaderSize:]); err != nil {
@@ -265,7 +251,7 @@ func TestForwardingHostReportsThePacketThatItDrops(t *testing.T) {
 		t.Errorf("%d bytes were reported as dropped, expected the second packet", len(dropped))
 	}
 	frame := addressedFrame{destination: 3}.appendFor(nil, 1)
-	assertErrorContains(t, group.forwardFrame(group.peers[0], frame[frameHeaderSize:]), "destination 3 is no neighbor")
+	assertErrorContains(t, group.forwardFrame(group.peers[0], frame[frameHeaderSize:]), "destination 3, expected another host")
 }
 
 func FuzzParseForwardFrame(f *testing.F) {

@@ -1,10 +1,8 @@
 package hosts
 
 import (
-	"bufio"
-	"context"
-	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,35 +16,64 @@ const (
 	// transitAllowance is the time that a frame is expected to need from its write to its handler.
 	transitAllowance = 4 * time.Millisecond
 	// maxOutboxSize bounds the memory for a host that does not read.
-	maxOutboxSize        = 4 << 20
-	heartbeatsPerTimeout = 4
-	dialTimeout          = 5 * time.Second
-	dialRetryInterval    = 200 * time.Millisecond
-	flushPollInterval    = time.Millisecond
+	maxOutboxSize = 4 << 20
 )
 
 // outbox holds the frames for one host. Frames that are queued during a write form the next batch.
 type outbox struct {
 	ready chan struct{} // signals that frames must be written
-	// writeDeadline is the lab time at which frames must be written, or 0 if it is empty. It changes under mutex.
+	// writeDeadline is the lab time at which frames must be written, or 0 if none is. It changes under mutex.
 	writeDeadline atomic.Int64
 
-	mutex        sync.Mutex
-	frames       []byte
-	pendingBytes int // queued or being written
+	mutex      sync.Mutex
+	connection net.Conn // nil while the host is disconnected, and the outbox then takes no frame
+	frames     []byte
+	// written holds the batches that the host may not have received, the older half first.
+	written [2][]byte
 }
 
-// Send starts to write a frame to a peer. It neither blocks nor retains payload.
+// Send starts to write a frame to a peer, unless that is disconnected. It neither blocks nor retains payload.
 func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
-	g.queueFrame(g.peers[hostIndex], addressedFrame{destination: hostIndex, kind: kind, payload: payload})
-	wakeup.Send(g.peers[hostIndex].outbox.ready)
+	box := &g.peers[hostIndex].outbox
+	box.addFrame(kind, payload)
+	wakeup.Send(box.ready)
 }
 
 // QueueFrame is Send for a frame that any other host needs at the lab time dueTime. WriteDueBatches writes it
-// shortly before. It returns false if the next hop is lost, or for a packet if the next hop has fallen behind.
+// shortly before. It returns false if no next hop is connected, or for a packet if the next hop has fallen behind.
+// Frames for one host can overtake each other while a host between the two is silent.
 func (g *Group) QueueFrame(hostIndex int, kind Kind, payload []byte, dueTime time.Duration) bool {
-	nextHop := g.peers[g.grid.selectNextHop(g.options.Index, hostIndex)]
+	nextHop := g.selectLiveHop(hostIndex)
+	if nextHop.isSilent() {
+		nextHop = g.selectDetour(hostIndex, nextHop)
+	}
 	return g.queueFrame(nextHop, addressedFrame{destination: hostIndex, dueTime: dueTime, kind: kind, payload: payload})
+}
+
+// selectLiveHop returns the usual next hop to destination or, if that is silent, the other one that is as near.
+func (g *Group) selectLiveHop(destination int) *peer {
+	nextHop := g.peers[g.grid.selectNextHop(g.options.Index, destination)]
+	if nextHop.isSilent() {
+		return g.peers[g.grid.selectOtherHop(g.options.Index, destination)]
+	}
+	return nextHop
+}
+
+// selectDetour returns a neighbor that is not silent and does not need this host to reach destination, or else fallback.
+func (g *Group) selectDetour(destination int, fallback *peer) *peer {
+	isNeighbor := g.grid.areNeighbors(g.options.Index, destination)
+	for offset := range g.neighbors {
+		p := g.neighbors[(destination+g.options.Index+offset)%len(g.neighbors)]
+		if p.index != rootIndex && !p.isSilent() && (!isNeighbor || g.grid.areNeighbors(p.index, destination)) {
+			return p
+		}
+	}
+	return fallback
+}
+
+// IsOnRoute reports whether hostIndex is an end, or the usual hop between the ends, of the frames for destination.
+func (g *Group) IsOnRoute(hostIndex, destination int) bool {
+	return hostIndex == g.options.Index || hostIndex == destination || hostIndex == g.grid.selectNextHop(g.options.Index, destination)
 }
 
 // queueFrame gives each remaining hop of frame an equal share of its spare time.
@@ -60,15 +87,13 @@ func (g *Group) queueFrame(p *peer, frame addressedFrame) bool {
 	box := &p.outbox
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
-	if p.ctx.Err() != nil || frame.kind == KindPacket && len(box.frames) > maxOutboxSize {
+	if box.connection == nil || frame.kind == KindPacket && len(box.frames) > maxOutboxSize {
 		return false
 	}
-	if len(box.frames) == 0 || deadline < box.writeDeadline.Load() {
+	if previous := box.writeDeadline.Load(); previous == 0 || deadline < previous {
 		box.writeDeadline.Store(deadline)
 	}
-	previousSize := len(box.frames)
 	box.frames = frame.appendFor(box.frames, p.index)
-	box.pendingBytes += len(box.frames) - previousSize
 	return true
 }
 
@@ -83,104 +108,74 @@ func (g *Group) WriteDueBatches() {
 	}
 }
 
-// flushOutbox waits until all frames for a host are written or the host is lost.
-func (g *Group) flushOutbox(hostIndex int) {
-	p := g.peers[hostIndex]
-	for p.ctx.Err() == nil && !p.outbox.isEmpty() {
-		wakeup.Send(p.outbox.ready)
-		time.Sleep(flushPollInterval)
-	}
-}
-
 func (o *outbox) isDue(now int64) bool {
 	deadline := o.writeDeadline.Load()
 	return deadline != 0 && deadline <= now
 }
 
-func (o *outbox) isEmpty() bool {
+// addFrame queues a frame for the next write.
+func (o *outbox) addFrame(kind Kind, payload []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.pendingBytes == 0
-}
-
-// connectPeer opens the connection to p and serves it until an error occurs.
-func (g *Group) connectPeer(p *peer) error {
-	connection, err := g.dialPeer(p)
-	if err != nil {
-		return err
+	if o.connection != nil {
+		o.frames = appendFrame(o.frames, kind, payload)
 	}
-	context.AfterFunc(p.ctx, func() { _ = connection.Close() })
-	if err := g.sendHello(connection); err != nil {
-		return err
+}
+
+func (o *outbox) open(connection net.Conn) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.connection = connection
+}
+
+// close returns the frames that the host may not have received.
+func (o *outbox) close() []byte {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	frames := slices.Concat(o.written[0], o.written[1], o.frames)
+	o.connection, o.frames, o.written = nil, nil, [2][]byte{}
+	o.writeDeadline.Store(0)
+	return frames
+}
+
+// closeConnection makes the connection's reader return.
+func (o *outbox) closeConnection() {
+	o.mutex.Lock()
+	connection := o.connection
+	o.mutex.Unlock()
+	if connection != nil {
+		_ = connection.Close()
 	}
-	return g.exchangeFrames(p, connection)
 }
 
-// exchangeFrames uses one connection for both directions, so that frames carry most of TCP's acknowledgments.
-func (g *Group) exchangeFrames(p *peer, connection net.Conn) error {
-	// A write fails only on a broken connection, which the reader reports once it has handled the remaining frames.
-	g.workers.Go(func() { _ = g.writeFrames(p, connection) })
-	close(p.connected)
-	return g.readFrames(p, bufio.NewReaderSize(timeoutReader{connection: connection, timeout: g.options.SilenceTimeout}, readBufferSize))
+// discardOlderBatches forgets the batches that were written before its previous call.
+func (o *outbox) discardOlderBatches() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.written = [2][]byte{o.written[1], o.written[0][:0]}
 }
 
-// writeFrames writes the outbox until an error occurs.
-func (g *Group) writeFrames(p *peer, connection net.Conn) error {
+// writeFrames writes the outbox until an error occurs or done is closed.
+func (p *peer) writeFrames(connection net.Conn, done <-chan struct{}) {
 	box := &p.outbox
 	var batch []byte
-	for heartbeats := time.Tick(g.options.SilenceTimeout / heartbeatsPerTimeout); ; {
+	for {
 		select {
 		case <-box.ready:
-		case <-heartbeats:
-			g.Send(p.index, kindHeartbeat, nil)
-		case <-p.ctx.Done():
-			return p.ctx.Err()
+		case <-done:
+			return
 		}
 		box.mutex.Lock()
 		box.writeDeadline.Store(0)
 		batch, box.frames = box.frames, batch[:0]
+		box.written[1] = append(box.written[1], batch...)
 		box.mutex.Unlock()
 		if len(batch) == 0 {
 			continue
 		}
+		p.idleTicks.Store(0)
 		if _, err := connection.Write(batch); err != nil {
-			return err
+			return
 		}
-		box.mutex.Lock()
-		box.pendingBytes -= len(batch)
-		box.mutex.Unlock()
 	}
-}
-
-// dialPeer retries until p listens or is lost.
-func (g *Group) dialPeer(p *peer) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	if address := g.getBindAddress(); address.IsValid() {
-		dialer.LocalAddr = &net.TCPAddr{IP: address.AsSlice()}
-	}
-	for {
-		connection, err := dialer.DialContext(p.ctx, "tcp", g.options.Hosts[p.index].Address.String())
-		if err == nil || p.ctx.Err() != nil {
-			return connection, err
-		}
-		time.Sleep(dialRetryInterval)
-	}
-}
-
-func (g *Group) sendHello(connection net.Conn) error {
-	hello := append(encodeIntegers(protocolVersion, int64(g.options.Index)), g.options.RunDigest[:]...)
-	if _, err := connection.Write(appendFrame(nil, kindHello, hello)); err != nil {
-		return err
-	}
-	if err := connection.SetReadDeadline(time.Now().Add(g.options.SilenceTimeout)); err != nil {
-		return err
-	}
-	_, refusal, err := readFrame(connection, nil, maxRefusalSize)
-	if err != nil {
-		return fmt.Errorf("no reply to the connection from %s; that address must be in the host list: %w", connection.LocalAddr(), err)
-	}
-	if len(refusal) > 0 {
-		return fmt.Errorf("it refused this host: %q", refusal)
-	}
-	return connection.SetReadDeadline(time.Time{})
 }

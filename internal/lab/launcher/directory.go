@@ -18,9 +18,9 @@ const (
 	sitesDirectoryName = "sites"
 )
 
-// acquireDirectory creates or reuses a lab directory, locks it and removes the previous lab's files.
+// acquireDirectory creates or reuses a lab directory, locks it and, unless keepsFiles is true, removes the previous lab's files.
 // An empty path selects a new temporary directory. It returns the absolute path and the lock.
-func acquireDirectory(path string) (_ string, _ *os.File, err error) {
+func acquireDirectory(path string, keepsFiles bool) (_ string, _ *os.File, err error) {
 	if path == "" {
 		path, err = os.MkdirTemp("", "pathmesh-run-")
 	} else {
@@ -41,6 +41,9 @@ func acquireDirectory(path string) (_ string, _ *os.File, err error) {
 	}
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return "", nil, errors.Join(fmt.Errorf("another lab is running in %s; select a different --directory", path), lock.Close())
+	}
+	if keepsFiles {
+		return path, lock, nil
 	}
 	for _, name := range []string{sitesDirectoryName, genesisFileName, operatorKeyName} {
 		if err := os.RemoveAll(filepath.Join(path, name)); err != nil {

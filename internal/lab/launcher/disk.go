@@ -42,6 +42,12 @@ func (g *Gateway) SaveDisk() error {
 	return fmt.Errorf("the disk of gateway %s changed during each of %d copies", g.name, maxSnapshotAttempts)
 }
 
+// HasData reports whether the gateway's data directory has any entry.
+func (g *Gateway) HasData() bool {
+	entries, _ := os.ReadDir(filepath.Join(g.directory, dataDirectoryName))
+	return len(entries) > 0
+}
+
 func readDiskImage(directory fs.FS) (diskImage, error) {
 	image := diskImage{}
 	err := fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {

@@ -117,9 +117,11 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	err = cmp.Or(err,
 		os.MkdirAll(directory, 0o700),
 		os.WriteFile(filepath.Join(directory, settingsFileName), append(text, '\n'), 0o600),
-		config.WriteKeyFile(filepath.Join(directory, keyFileName), key),
-		os.WriteFile(gateway.logPath, nil, 0o600),
+		l.ignoreKeptFile(config.WriteKeyFile(filepath.Join(directory, keyFileName), key)),
 	)
+	if _, statErr := os.Stat(gateway.logPath); statErr != nil || !l.options.KeepsFiles {
+		err = cmp.Or(err, os.WriteFile(gateway.logPath, nil, 0o600))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("write the files of gateway %s: %w", site.Name, err)
 	}

@@ -8,6 +8,7 @@ package launcher
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +33,8 @@ type Options struct {
 	PreviousBinary string
 	// Directory holds the gateways' files and is kept. The default is a temporary directory that Close removes.
 	Directory string
+	// KeepsFiles keeps the files and the logs that the gateways have from an earlier process of the same run.
+	KeepsFiles bool
 	// LogDirectory receives SITE.log for each gateway. The default is each gateway's own directory.
 	LogDirectory string
 	// Strategy, the intervals and LogLevel are gateway settings. Zero values select the gateway's defaults.
@@ -78,7 +81,7 @@ func New(options Options) (*Launcher, error) {
 			return nil, fmt.Errorf("create the log directory: %w", err)
 		}
 	}
-	if l.options.Directory, l.lock, err = acquireDirectory(options.Directory); err != nil {
+	if l.options.Directory, l.lock, err = acquireDirectory(options.Directory, options.KeepsFiles); err != nil {
 		return nil, err
 	}
 	if options.Directory == "" {
@@ -107,9 +110,17 @@ func (l *Launcher) OperatorKeyFile() string { return filepath.Join(l.Directory()
 // WriteSharedFiles writes the genesis file and the operator's key.
 func (l *Launcher) WriteSharedFiles(s *scenario.Scenario, genesis *config.Config) error {
 	return errors.Join(
-		config.WriteGenesisFile(filepath.Join(l.Directory(), genesisFileName), genesis),
-		config.WriteKeyFile(l.OperatorKeyFile(), s.OperatorKey()),
+		l.ignoreKeptFile(config.WriteGenesisFile(filepath.Join(l.Directory(), genesisFileName), genesis)),
+		l.ignoreKeptFile(config.WriteKeyFile(l.OperatorKeyFile(), s.OperatorKey())),
 	)
+}
+
+// ignoreKeptFile takes the result of the durable creation of a file.
+func (l *Launcher) ignoreKeptFile(err error) error {
+	if l.options.KeepsFiles && errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 // Close kills and reaps all gateways and releases the directory. No other call may be in progress.

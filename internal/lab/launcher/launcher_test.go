@@ -199,20 +199,20 @@ func TestKilledLabLeavesNoProcess(t *testing.T) {
 func TestDirectoryIsExclusiveAndKeepsOtherFiles(t *testing.T) {
 	directory := t.TempDir()
 	notesPath, genesisPath := filepath.Join(directory, "notes"), filepath.Join(directory, genesisFileName)
-	_, lock, err := acquireDirectory(directory)
+	_, lock, err := acquireDirectory(directory, false)
 	assertNoError(t, err, os.WriteFile(notesPath, nil, 0o600), os.WriteFile(genesisPath, nil, 0o600))
-	if _, _, err := acquireDirectory(directory); err == nil || !strings.Contains(err.Error(), "another lab is running") {
+	if _, _, err := acquireDirectory(directory, false); err == nil || !strings.Contains(err.Error(), "another lab is running") {
 		t.Errorf("error %v, expected a refusal of the locked directory", err)
 	}
 	assertNoError(t, lock.Close())
 
-	_, lock, err = acquireDirectory(directory)
+	_, lock, err = acquireDirectory(directory, false)
 	assertNoError(t, err)
 	if _, err := os.Stat(genesisPath); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the previous lab's genesis file: error %v, expected fs.ErrNotExist", err)
 	}
 	assertNoError(t, lock.Close(), os.Remove(lock.Name()))
-	if _, _, err := acquireDirectory(directory); err == nil || !strings.Contains(err.Error(), "neither empty") {
+	if _, _, err := acquireDirectory(directory, false); err == nil || !strings.Contains(err.Error(), "neither empty") {
 		t.Errorf("error %v, expected a refusal of the directory that holds %s", err, notesPath)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // editLabelValue is the value of the label whose key is an edit's ID.
@@ -31,30 +32,49 @@ type EditResult struct {
 	Detail  string // the cause of any other outcome
 }
 
-func (s *Site) planEdits() error {
-	for _, event := range s.options.Scenario.Events {
-		if event.Action != scenario.ActionEdit || event.Sites[0] != s.options.Site {
+// forEachEdit calls visit for each repeat of an edit that site submits before the end of the run.
+func forEachEdit(s *scenario.Scenario, site mesh.SiteID, visit func(event *scenario.Event, repeatIndex int, editTime time.Duration)) {
+	for _, event := range s.Events {
+		if event.Action != scenario.ActionEdit || event.Sites[0] != site {
 			continue
 		}
 		editTime := event.Start
-		for repeat := 0; repeat < event.Edit.Repeat && editTime < s.options.Scenario.EndTime(); repeat++ {
-			edit, err := SignEdit(s.options.Scenario, s.options.Genesis, &event, repeat, time.Unix(0, int64(editTime)).UTC())
-			if err != nil {
-				return fmt.Errorf("sign the edit of events[%d]: %w", event.Index, err)
-			}
-			s.plannedEdits = append(s.plannedEdits, plannedEdit{time: editTime, eventIndex: event.Index, edit: edit})
+		for repeat := 0; repeat < event.Edit.Repeat && editTime < s.EndTime(); repeat++ {
+			visit(&event, repeat, editTime)
 			editTime += event.Edit.Every
 		}
 	}
+}
+
+// ListPlannedEdits returns the ID, the event and the planned request time of each edit of site.
+func ListPlannedEdits(s *scenario.Scenario, site mesh.SiteID) (edits []history.Edit) {
+	forEachEdit(s, site, func(event *scenario.Event, repeatIndex int, editTime time.Duration) {
+		edits = append(edits, history.Edit{ID: string(formatEditID(event, repeatIndex)), Event: event.Index, RequestTime: editTime})
+	})
+	return edits
+}
+
+func formatEditID(event *scenario.Event, repeatIndex int) config.EditID {
+	return config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeatIndex))
+}
+
+func (s *Site) planEdits() (firstError error) {
+	forEachEdit(s.options.Scenario, s.options.Site, func(event *scenario.Event, repeatIndex int, editTime time.Duration) {
+		edit, err := SignEdit(s.options.Scenario, s.options.Genesis, event, repeatIndex, time.Unix(0, int64(editTime)).UTC())
+		if err != nil && firstError == nil {
+			firstError = fmt.Errorf("sign the edit of events[%d]: %w", event.Index, err)
+		}
+		s.plannedEdits = append(s.plannedEdits, plannedEdit{time: editTime, eventIndex: event.Index, edit: edit})
+	})
 	slices.SortStableFunc(s.plannedEdits, func(a, b plannedEdit) int { return cmp.Compare(a.time, b.time) })
-	return nil
+	return firstError
 }
 
 // SignEdit returns one repeat of an edit event. It sets the event's fields and adds its own ID as a key of the policy's labels.
 func SignEdit(
 	s *scenario.Scenario, genesis *config.Config, event *scenario.Event, repeatIndex int, signTime time.Time,
 ) (*config.Edit, error) {
-	id := config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeatIndex))
+	id := formatEditID(event, repeatIndex)
 	spec := event.Edit.Policy
 	spec.Labels = map[string]string{string(id): editLabelValue}
 	maps.Copy(spec.Labels, event.Edit.Policy.Labels)

@@ -101,6 +101,19 @@ func (s *Site) Advance(now time.Duration) {
 	s.submitDueEdits(now)
 }
 
+// SkipUntil replaces the first Advance of a client that starts during the run. It opens
+// the flows that would be alive at now, and omits all earlier flows and edits.
+func (s *Site) SkipUntil(now time.Duration) {
+	for s.generator.NextStart() <= now {
+		if planned := s.generator.NextFlow(); planned.End > now {
+			s.openFlow(now, planned, nil)
+		}
+	}
+	for s.getNextEditTime() <= now {
+		s.plannedEdits = s.plannedEdits[1:]
+	}
+}
+
 // HandleProcessChange records a new state of the gateway's process. After
 // history.ProcessStopped, the caller must pass no further reply of the old process.
 func (s *Site) HandleProcessChange(now time.Duration, state history.ProcessState) {

@@ -76,12 +76,17 @@ type Cluster struct {
 	disturbances disturbanceRecorder
 	// meanStealTime is how long the hypervisor has withheld this host's mean CPU, in nanoseconds. It is 0 before the first sample.
 	meanStealTime atomic.Int64
-	results       resultCollector
-	leaders       []history.LeaderSample // owned by runSampler
+	outages       outageDriver
+	checkpoints   checkpointWriter
+	results       checkpointStore
+	hasLostDisks  bool // see checkpoint
 
 	// origin is the lab time of run time 0. It is set before anything reads the run time.
 	origin      time.Duration
 	startupTime time.Duration
+	// playbackStart is the run time at which this process began to play: 0, unless it has restarted. isPlaying is set then.
+	playbackStart time.Duration
+	isPlaying     atomic.Bool
 
 	ctx      context.Context // canceled, with the cause, when the cluster stops or fails
 	cancel   context.CancelCauseFunc
@@ -91,12 +96,13 @@ type Cluster struct {
 
 // Start launches this host's gateways, waits until those of all hosts are ready
 // and starts playing s, whose RampPeriod it may set.
+// If the other hosts are already playing, this one takes the place of its lost predecessor.
 // The cluster runs until ctx is canceled or Close is called.
 func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster, error) {
 	if s.HasClockDrift() {
 		return nil, errors.New("clock_drift_ppm requires --simulate, because the processes of one machine share its clock")
 	}
-	c := &Cluster{options: options, scenario: s, sites: map[mesh.SiteID]*site{}}
+	c := &Cluster{options: options, scenario: s, sites: map[mesh.SiteID]*site{}, outages: outageDriver{inOutage: map[int]bool{}}}
 	var err error
 	c.group, err = hosts.NewGroup(ctx, hosts.Options{Hosts: options.Hosts, Index: options.HostIndex, RunDigest: c.computeRunDigest()})
 	if err != nil {
@@ -104,14 +110,27 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster
 	}
 	c.ctx, c.cancel = context.WithCancelCause(c.group.Context())
 	c.hostIndexes = hosts.AssignSites(s.Topology, options.Hosts)
-	for _, step := range []func() error{
-		c.createRouteTables, c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback,
-	} {
-		if err := step(); err != nil {
-			return nil, errors.Join(err, c.Close())
-		}
+	err = runSteps(c.createRouteTables, c.createNetwork, c.joinHosts, c.createGateways)
+	switch {
+	case err != nil:
+	case c.group.RestartCount() > 0:
+		err = c.resumePlayback()
+	default:
+		err = runSteps(c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
+}
+
+func runSteps(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close kills the gateways and releases all resources. It must be called exactly once.

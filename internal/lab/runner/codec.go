@@ -16,7 +16,7 @@ import (
 // recordCountSize is the size of the count that precedes a list of fixed-size big-endian records.
 const recordCountSize = 4
 
-// loadUpdate is the change of load in one subtree of hosts. Its frame holds the three lists in order.
+// loadUpdate is the change of load on one host. Its frame holds the three lists in order.
 type loadUpdate struct {
 	flowLoads    []shaping.FlowLoad
 	limitChanges []shaping.LimitChange
@@ -42,20 +42,28 @@ func decodeLoadUpdate(payload []byte, network *underlay.Network) (update loadUpd
 	return update, err
 }
 
-// stateUpdate is the link states that changed at one lab time. Its frame holds the list, then the time (8 bytes).
+// stateUpdate is the states, at the lab time Time, of the links that have changed since PreviousTime.
+// Its frame holds the list, then stateHeader.
 type stateUpdate struct {
-	time   time.Duration
+	stateHeader
 	states []underlay.LinkState
 }
 
+type stateHeader struct {
+	PreviousTime, Time time.Duration
+	// IsReply means that the update answers one host's request, and is not for its children.
+	IsReply bool
+}
+
 func (u stateUpdate) encode() []byte {
-	return binary.BigEndian.AppendUint64(appendRecords(nil, u.states), uint64(u.time))
+	payload, _ := binary.Append(appendRecords(nil, u.states), binary.BigEndian, u.stateHeader) // All fields have a fixed size.
+	return payload
 }
 
 func decodeStateUpdate(payload []byte, network *underlay.Network) (update stateUpdate, err error) {
 	update.states, payload, err = decodeRecords(payload, func(state underlay.LinkState) bool { return hasLink(network, state.Link) })
 	if err == nil {
-		_, err = binary.Decode(payload, binary.BigEndian, &update.time)
+		_, err = binary.Decode(payload, binary.BigEndian, &update.stateHeader)
 	}
 	return update, err
 }

@@ -24,7 +24,7 @@ func TestFramesRoundTrip(t *testing.T) {
 		t.Errorf("load %+v (error %v), expected %+v", decoded, err, sampleUpdate)
 	}
 	states := []underlay.LinkState{{Link: 3, Load: 1e9, QueueDelay: time.Millisecond, OverflowLoss: 0.25, Overloaded: true}}
-	update := stateUpdate{time: time.Second, states: states}
+	update := stateUpdate{stateHeader: stateHeader{PreviousTime: 1, Time: time.Second, IsReply: true}, states: states}
 	if decoded, err := decodeStateUpdate(update.encode(), network); err != nil || !reflect.DeepEqual(decoded, update) {
 		t.Errorf("states %+v (error %v), expected %+v", decoded, err, update)
 	}
@@ -54,7 +54,7 @@ func FuzzDecodeLoadUpdate(f *testing.F) {
 
 func FuzzDecodeStateUpdate(f *testing.F) {
 	network := underlay.NewNetwork(underlaytest.NewScenario(f, 1).Topology)
-	f.Add(stateUpdate{time: time.Second, states: []underlay.LinkState{{Link: 1}}}.encode())
+	f.Add(stateUpdate{stateHeader: stateHeader{Time: time.Second}, states: []underlay.LinkState{{Link: 1}}}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		update, err := decodeStateUpdate(payload, network)
 		if err == nil && (len(update.encode()) > len(payload) ||

@@ -213,7 +213,7 @@ func (d *modelledDataPlane) start() {
 func (d *modelledDataPlane) runSteps(sites []*site) error {
 	c := d.cluster
 	var minPause time.Duration
-	for dueIndex := 0; ; {
+	for dueIndex := int(c.playbackStart / dataStepInterval); ; {
 		dueTime := time.Duration(dueIndex) * dataStepInterval
 		if err := sleep(c.ctx, max(dueTime-c.Now(), minPause)); err != nil {
 			return err

@@ -16,6 +16,9 @@ const (
 	minClientLag = underlay.SampleInterval
 	// minObservationDelay is the least tolerance that the checker gets for the time at which a client saw an event.
 	minObservationDelay = 50 * time.Millisecond
+	// A stall is recorded within stallRecordTime of its end, and kept for stallLifetime.
+	stallRecordTime = time.Second
+	stallLifetime   = time.Minute
 )
 
 // disturbanceRecorder collects, in lab time, what this host's lateness did to the run. It is safe for concurrent use.
@@ -26,6 +29,8 @@ type disturbanceRecorder struct {
 
 	mutex             sync.Mutex
 	lateNotifications []notification
+
+	recentStalls []history.Disturbance // those that can still explain a late notification; owned by drainDisturbances
 }
 
 // notification is the transfer of a flow event from a gateway to its record.
@@ -76,40 +81,36 @@ func (c *Cluster) observeNotificationLag(site mesh.SiteID, lag time.Duration) ti
 	return c.monitor.observeLag(notificationLag, lag)
 }
 
-// drainObservationDelay returns the longest delay of a flow event's record, without the stalls of its site, or of
-// site 0 for the whole host. Those are disturbances, and must not widen the tolerance of every check.
-func (d *disturbanceRecorder) drainObservationDelay(stalls []history.Disturbance) time.Duration {
+// drainObservationDelay returns the longest delay of the flow events that were recorded before endTime, without the stalls
+// of their sites, or of site 0 for the whole host. Those are disturbances, and must not widen the tolerance of every check.
+func (d *disturbanceRecorder) drainObservationDelay(stalls []history.Disturbance, endTime time.Duration) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	longest := minObservationDelay
-	for _, late := range d.lateNotifications {
+	d.lateNotifications = slices.DeleteFunc(d.lateNotifications, func(late notification) bool {
+		if late.recordTime >= endTime {
+			return false
+		}
 		delay := late.recordTime - late.eventTime
-		for index := 0; index < len(stalls) && delay > longest; index++ {
+		for index := len(stalls) - 1; index >= 0 && delay > longest; index-- {
 			if stall := &stalls[index]; stall.Site == 0 || stall.Site == late.site {
 				delay -= min(max(min(stall.End, late.recordTime)-max(stall.Start, late.eventTime), 0), stall.Delay)
 			}
 		}
 		longest = max(longest, delay)
-	}
-	d.lateNotifications = nil
+		return true
+	})
 	return min(longest, maxLag)
 }
 
-// drainDisturbances returns this host's records in run time, and its observation delay.
-func (c *Cluster) drainDisturbances() ([]history.Disturbance, time.Duration) {
+// drainDisturbances returns this host's records since the previous call, as a checkpoint has them, and its
+// observation delay. drainTime is the lab time, or scenario.Forever if no stall can be recorded any more.
+func (c *Cluster) drainDisturbances(drainTime time.Duration) ([]history.Disturbance, time.Duration) {
 	d := &c.disturbances
 	c.recordLatePackets(c.network.DrainDisturbances(), emulator.Statistics{})
-	stalls, records := d.stalls.Drain(), d.bySite.Drain()
-	for _, record := range append(d.lags.Drain(), stalls...) {
-		for record.Site = range c.sites {
-			records = append(records, record)
-		}
-	}
-	starvations := d.starvations.Drain()
-	records, stalls = append(records, starvations...), append(stalls, starvations...)
-	for index := range records {
-		record := &records[index]
-		record.Start, record.End = max(record.Start-c.origin, 0), record.End-c.origin
-	}
-	return slices.DeleteFunc(records, func(record history.Disturbance) bool { return record.End < 0 }), d.drainObservationDelay(stalls)
+	stalls := append(d.stalls.Drain(), d.starvations.Drain()...)
+	d.recentStalls = append(d.recentStalls, stalls...)
+	observationDelay := d.drainObservationDelay(d.recentStalls, drainTime-stallRecordTime)
+	d.recentStalls = slices.DeleteFunc(d.recentStalls, func(stall history.Disturbance) bool { return stall.End < drainTime-stallLifetime })
+	return slices.Concat(d.bySite.Drain(), d.lags.Drain(), stalls), observationDelay
 }

@@ -45,7 +45,7 @@ func TestStallDoesNotWidenTheObservationDelay(t *testing.T) {
 		{site: 2, eventTime: 3000 * ms, recordTime: 3500 * ms},
 	}}
 	stalls := []history.Disturbance{{Start: 1000 * ms, End: 1820 * ms, Delay: 800 * ms}, {Site: 2, Start: 3000 * ms, End: 3500 * ms, Delay: 480 * ms}}
-	if delay := recorder.drainObservationDelay(stalls); delay != 80*ms {
+	if delay := recorder.drainObservationDelay(stalls, time.Hour); delay != 80*ms {
 		t.Errorf("observation delay %v, expected 80ms", delay)
 	}
 }

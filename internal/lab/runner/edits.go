@@ -62,7 +62,7 @@ func (c *Cluster) recordFinalConfigs() error {
 			}
 		}
 	}
-	if _, err := c.group.ReduceMax(0); err != nil {
+	if _, err := c.group.ReduceMax("end of the edits", 0); err != nil {
 		return err
 	}
 	if err := sleep(c.ctx, propagationTime); err != nil {

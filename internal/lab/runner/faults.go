@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,10 @@ type faultDriver struct {
 	timeline    *player.Timeline
 	events      []scenario.Event // the scenario's, then those of AddFault; healing sets End
 	loggedCount int              // of timeline.Faults
+
+	leaderQueryCount int
+	// killedSites is nil except during catchUp, when it stands in for the processes of this host.
+	killedSites map[mesh.SiteID]bool
 }
 
 func newFaultDriver(c *Cluster) *faultDriver {
@@ -49,6 +54,17 @@ func (f *faultDriver) run() error {
 			return nil
 		}
 	}
+}
+
+// catchUp applies the steps that a restarted host has missed, without touching a process. It returns the sites that must be down.
+func (f *faultDriver) catchUp() (map[mesh.SiteID]bool, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	killedSites := map[mesh.SiteID]bool{}
+	f.killedSites = killedSites
+	err := f.timeline.Advance(min(f.cluster.Now(), f.cluster.scenario.EndTime()-1))
+	f.killedSites, f.loggedCount = nil, len(f.timeline.Faults())
+	return killedSites, err
 }
 
 // advanceTimeline applies and logs the due steps, and returns the next deadline.
@@ -78,7 +94,12 @@ func (f *faultDriver) advanceTimeline() (time.Duration, error) {
 }
 
 func (f *faultDriver) FindLeader() mesh.SiteID {
-	leader, _ := f.cluster.group.ReduceMax(int64(f.cluster.findLocalLeader())) // an error has stopped the cluster
+	var localLeader mesh.SiteID
+	if f.killedSites == nil {
+		localLeader = f.cluster.findLocalLeader()
+	}
+	f.leaderQueryCount++
+	leader, _ := f.cluster.group.ReduceMax(fmt.Sprint("leader query ", f.leaderQueryCount), int64(localLeader)) // an error has stopped the cluster
 	return mesh.SiteID(leader)
 }
 
@@ -102,6 +123,7 @@ func (f *faultDriver) SaveDisk(id mesh.SiteID) error {
 }
 
 func (f *faultDriver) StartGateway(id mesh.SiteID, disk scenario.Disk, reboot bool) error {
+	delete(f.killedSites, id)
 	f.cluster.dataModel.setProcessState(id, history.ProcessRunning)
 	return f.applyToLocalSite(id, func(s *site) error {
 		s.restartGateway(disk, reboot)
@@ -110,6 +132,9 @@ func (f *faultDriver) StartGateway(id mesh.SiteID, disk scenario.Disk, reboot bo
 }
 
 func (f *faultDriver) KillGateway(id mesh.SiteID) error {
+	if f.killedSites != nil {
+		f.killedSites[id] = true
+	}
 	f.cluster.dataModel.setProcessState(id, history.ProcessStopped)
 	return f.applyToLocalSite(id, (*site).killGateway)
 }
@@ -125,7 +150,7 @@ func (f *faultDriver) ResumeGateway(id mesh.SiteID) error {
 }
 
 func (f *faultDriver) applyToLocalSite(id mesh.SiteID, apply func(*site) error) error {
-	if site := f.cluster.sites[id]; site != nil {
+	if site := f.cluster.sites[id]; site != nil && f.killedSites == nil {
 		return apply(site)
 	}
 	return nil

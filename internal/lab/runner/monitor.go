@@ -30,6 +30,7 @@ const (
 	queueLag
 	linkStateLag
 	dataStepLag
+	outageLag
 	lagKindCount
 )
 
@@ -40,6 +41,7 @@ var lagDescriptions = [lagKindCount]string{
 	queueLag:        "the link queues were updated",
 	linkStateLag:    "a host received the link states",
 	dataStepLag:     "a step of the modelled data plane ended",
+	outageLag:       "a host learned of another's outage",
 }
 
 // Health holds the lags and failures of one or more hosts, which decide whether a run is valid.
@@ -47,7 +49,7 @@ type Health struct {
 	Packets    emulator.Statistics
 	MaxLags    [lagKindCount]time.Duration
 	ClockError time.Duration // the highest bound on a host's offset from host 0
-	Failures   []string      // gateways that crashed and hosts that were lost; at most maxFailureCount
+	Failures   []string      // gateways that crashed, and records that are missing; at most maxFailureCount
 }
 
 func (h *Health) add(other Health) {

@@ -17,6 +17,8 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+const maxLoggedHostCount = 20
+
 // network carries the gateways' packets. Its methods are those of emulator.Emulator and packets.Network.
 type network interface {
 	AddressPlan() underlay.AddressPlan
@@ -112,10 +114,7 @@ func (c *Cluster) createEmulatedNetwork(recordDelivery func(mesh.SiteID, history
 
 // joinHosts waits for the other hosts and starts the network, which needs their common clock.
 func (c *Cluster) joinHosts() error {
-	if c.group.HostCount() > 1 {
-		c.options.Logf("host %d is waiting for all %d hosts", c.group.Index(), c.group.HostCount())
-	}
-	if err := c.group.Join(c.handleFrame); err != nil {
+	if err := c.joinGroup(); err != nil {
 		return err
 	}
 	c.startWorker(func() error { return c.network.Run(c.ctx) })
@@ -125,7 +124,27 @@ func (c *Cluster) joinHosts() error {
 	return nil
 }
 
-func (c *Cluster) handleFrame(senderIndex int, kind hosts.Kind, payload []byte) error {
+func (c *Cluster) joinGroup() error {
+	if c.group.HostCount() == 1 {
+		return nil
+	}
+	c.options.Logf("host %d has %s, and is waiting for all %d hosts", c.group.Index(), c.describeHostSites(c.group.Index()), c.group.HostCount())
+	ctx, stopProgress := context.WithCancel(c.ctx)
+	defer stopProgress()
+	c.workers.Go(func() {
+		for c.group.IsRoot() && sleep(ctx, progressInterval) == nil {
+			if missing := c.group.ListMissingHosts(); len(missing) > 0 {
+				c.options.Logf("%d hosts have not connected yet, such as %v", len(missing), missing[:min(len(missing), maxLoggedHostCount)])
+			} else {
+				c.options.Logf("all hosts have connected to host 0, and are connecting to their neighbors")
+			}
+		}
+	})
+	return c.group.Join(c)
+}
+
+// HandleFrame implements hosts.Handler.
+func (c *Cluster) HandleFrame(senderIndex int, kind hosts.Kind, payload []byte) error {
 	switch kind {
 	case hosts.KindPacket:
 		return c.emulator.InjectPacket(payload)
@@ -137,8 +156,10 @@ func (c *Cluster) handleFrame(senderIndex int, kind hosts.Kind, payload []byte) 
 		return c.links.handleStateFrame(payload)
 	case hosts.KindSchedules:
 		return c.dataModel.handleScheduleFrame(payload)
-	case hosts.KindResult:
-		return c.handleResultFrame(senderIndex, payload)
+	case hosts.KindLinkStateRequest:
+		return c.links.handleStateRequest(senderIndex, payload)
+	case hosts.KindRecords:
+		return c.results.handleFrame(senderIndex, payload)
 	default:
 		return errors.New("unknown kind")
 	}

@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 
 // sampleEverySecond calls sample at every whole second of run time, until the end of the run or an error.
 func (c *Cluster) sampleEverySecond(sample func(sampleTime time.Duration) error) error {
-	for sampleTime := time.Duration(0); sampleTime <= c.scenario.EndTime(); sampleTime += time.Second {
+	for sampleTime := (c.playbackStart + time.Second - 1).Truncate(time.Second); sampleTime <= c.scenario.EndTime(); sampleTime += time.Second {
 		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
 			return err
 		}
@@ -28,26 +29,18 @@ func (c *Cluster) sampleEverySecond(sample func(sampleTime time.Duration) error)
 	return nil
 }
 
-// runSampler records the byte counters and the leader, and logs the progress.
+// runSampler records the byte counters and the leader.
 func (c *Cluster) runSampler() error {
-	var recentPackets emulator.Statistics // since the last progress line
 	return c.sampleEverySecond(func(sampleTime time.Duration) error {
 		for id, site := range c.sites {
 			sample := history.TrafficSample{Time: sampleTime, UplinkBytes: c.network.ReadUplinkBytes(id)}
 			c.dataModel.usePlane(site, func(plane *datamodel.Plane) { plane.AddPaddingBytes(&sample) })
 			site.recorder.RecordTraffic(sample)
 		}
-		packets, err := c.sampleHealth()
-		if err != nil {
-			return err
-		}
-		recentPackets.Add(packets)
 		if c.scenario.HasEdits() {
-			c.leaders = append(c.leaders, history.LeaderSample{Time: sampleTime, Leader: c.findLocalLeader()})
-		}
-		if sampleTime > 0 && sampleTime%progressInterval == 0 {
-			c.logProgress(sampleTime, recentPackets)
-			recentPackets = emulator.Statistics{}
+			if leader := c.findLocalLeader(); leader != 0 {
+				c.checkpoints.addLeader(history.LeaderSample{Time: sampleTime, Leader: leader})
+			}
 		}
 		return nil
 	})
@@ -62,7 +55,7 @@ func (c *Cluster) runInteractiveSampler() error {
 		}
 		nextPeriodStart := c.Now()
 		packets, err := c.sampleHealth()
-		c.drainDisturbances()
+		c.drainDisturbances(scenario.Forever)
 		if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
 			now := c.Now()
 			c.options.Logf("%s the emulator fell behind in the last %v: lag up to %v, %d packets dropped",
@@ -79,9 +72,6 @@ func (c *Cluster) sampleHealth() (emulator.Statistics, error) {
 	packets, err := c.network.DrainStatistics()
 	c.monitor.addHealth(Health{Packets: packets, ClockError: c.group.DrainClockError()})
 	c.recordLatePackets(c.network.DrainDisturbances(), packets)
-	for _, loss := range c.group.ListLostHosts() {
-		c.monitor.addFailure(loss)
-	}
 	for _, site := range c.sites {
 		if err := site.gateway.CheckRunning(); err != nil {
 			c.monitor.addFailure(err)

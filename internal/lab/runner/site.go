@@ -150,21 +150,3 @@ func (s *site) hasPendingEdits() bool {
 	defer s.mutex.Unlock()
 	return s.player.HasPendingEdits()
 }
-
-// finishRecords returns the site's history. All workers must have stopped.
-func (s *site) finishRecords() history.Site {
-	s.player.Finish(s.cluster.Now())
-	records, origin := s.recorder.Finish(), s.cluster.origin
-	if s.cluster.packets != nil {
-		records.Endpoints = s.cluster.packets.endpoints.ListSamples(s.spec.ID)
-	}
-	// These two types are recorded in lab time, because they begin before the origin is known.
-	for index := range records.Versions {
-		records.Versions[index].Time -= origin
-	}
-	for index := range records.Deliveries {
-		records.Deliveries[index].Start -= origin
-		records.Deliveries[index].End -= origin
-	}
-	return records
-}

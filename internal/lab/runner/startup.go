@@ -27,6 +27,9 @@ const (
 	// startDelay is the time from the last gateway's readiness to run time 0, in which all hosts learn of it.
 	startDelay = 200 * time.Millisecond
 
+	// originBarrier gives all hosts the lab time of run time 0.
+	originBarrier = "start of the run"
+
 	maxSettleRounds = 15
 	pollInterval    = 10 * time.Millisecond
 )
@@ -48,6 +51,7 @@ func (c *Cluster) createGateways() (err error) {
 		return err
 	}
 	c.enableHubMetrics()
+	c.options.Gateways.KeepsFiles = c.group.RestartCount() > 0
 	if c.launcher, err = launcher.New(c.options.Gateways); err != nil {
 		return err
 	}
@@ -88,7 +92,7 @@ func (c *Cluster) startGateways() error {
 	if err := c.waitForVersions(); err != nil {
 		return err
 	}
-	_, err := c.group.ReduceMax(0)
+	_, err := c.group.ReduceMax("start of the gateways", 0)
 	c.startupTime = c.group.Now() - launchTime
 	return err
 }
@@ -107,12 +111,12 @@ func (c *Cluster) saveAllDisks() error {
 
 // waitForEmulators waits until every host has caught up with the cold start, or for at most maxSettleRounds seconds.
 func (c *Cluster) waitForEmulators() error {
-	for range maxSettleRounds {
+	for round := range maxSettleRounds {
 		statistics, err := c.network.DrainStatistics()
 		if err != nil {
 			return err
 		}
-		reasonCount, err := c.group.ReduceMax(int64(len((&Health{Packets: statistics}).ListInvalidReasons())))
+		reasonCount, err := c.group.ReduceMax(fmt.Sprint("settling round ", round), int64(len((&Health{Packets: statistics}).ListInvalidReasons())))
 		if err != nil || reasonCount == 0 {
 			return err
 		}
@@ -180,24 +184,33 @@ func (s *site) waitUntil(deadline time.Duration, condition func() bool) (bool, e
 
 func (c *Cluster) startPlayback() error {
 	c.options.Logf("all %d gateways were ready after %.1f s", len(c.scenario.Topology.Sites), c.startupTime.Seconds())
-	origin, err := c.group.ReduceMax(int64(c.group.Now() + startDelay))
+	origin, err := c.group.ReduceMax(originBarrier, int64(c.group.Now()+startDelay))
 	if err != nil {
 		return err
 	}
 	c.origin = time.Duration(origin)
+	if c.group.HostCount() > 1 {
+		c.options.Logf("the run begins now, and ends in %v", c.scenario.EndTime())
+	}
 	if err := sleep(c.ctx, -c.Now()); err != nil {
 		return err
 	}
+	c.group.BeginRun()
+	c.faults = newFaultDriver(c)
+	return c.startTasks()
+}
+
+func (c *Cluster) startTasks() error {
 	// Lag during the cold start does not invalidate the run.
 	if _, err := c.network.DrainStatistics(); err != nil {
 		return err
 	}
-	c.network.DrainDisturbances()
 	c.group.DrainClockError()
 	c.monitor.resetHealth()
+	c.drainDisturbances(scenario.Forever)
 	c.dataModel.start()
-	c.faults = newFaultDriver(c)
-	tasks := []func() error{c.faults.run, c.runSampler, c.runUsageSampler}
+	c.isPlaying.Store(true)
+	tasks := []func() error{c.faults.run, c.runSampler, c.runUsageSampler, c.runCheckpoints}
 	if c.options.Interactive {
 		tasks = []func() error{c.faults.run, c.runInteractiveSampler}
 	} else {
