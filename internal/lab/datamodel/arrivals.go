@@ -25,6 +25,10 @@ type inboundStream struct {
 	inFlight     []arrival // in order of time
 	clockDrift   float64   // the local clock's minus the sender's
 
+	// drawnTime is the time until which packets are drawn. numberOffset counts those that arrived although they were never sent.
+	drawnTime    time.Duration
+	numberOffset int64
+
 	counters      mesh.DataCounters // without Sent
 	expectedCount int64             // counters.Expected, without wrapping
 	sampleTime    time.Duration     // of the latest delay sample; 0 before the first
@@ -35,6 +39,21 @@ type inboundStream struct {
 }
 
 func (s *inboundStream) getNextSendTime() time.Duration { return s.schedule.getSendTime(s.drawnCount) }
+
+// setSchedule replaces the schedule. If the new one comes late from another host, the old one may have drawn packets that
+// were never sent. They must not stand for the sender's next packets, which would then seem lost until their numbers had caught up.
+func (s *inboundStream) setSchedule(schedule Schedule) {
+	s.schedule = schedule
+	if s.drawnTime <= schedule.Time {
+		return
+	}
+	s.drawnCount = min(s.drawnCount, schedule.countPackets(s.drawnTime))
+	expectedCount := s.expectedCount
+	for index := range s.inFlight {
+		expectedCount = max(expectedCount, s.inFlight[index].expectedCount)
+	}
+	s.numberOffset = max(s.numberOffset, expectedCount-s.drawnCount)
+}
 
 func (s *inboundStream) addArrival(added arrival) {
 	if s.inFlight == nil {

@@ -85,7 +85,7 @@ func (p *Plane) applySchedules(now time.Duration) {
 			continue // a later one has overtaken it between two hosts
 		}
 		p.drawStream(s, schedule.Time)
-		s.inbound.schedule = schedule
+		s.inbound.setSchedule(schedule)
 		topology := p.options.Environment.Network.Topology()
 		s.inbound.clockDrift = topology.Site(p.options.Site).ClockDrift - topology.Site(schedule.Sender).ClockDrift
 		s.inbound.paddingCount += int64(schedule.PaddingCount)
@@ -142,6 +142,7 @@ func (p *Plane) drawStreamPackets(s *stream, now, endTime time.Duration) {
 	if inbound.drawnCount >= endCount {
 		return
 	}
+	inbound.drawnTime = endTime
 	route := pathCrossing{queues: s.queues}
 	route.tunnels, route.tunnelCount = underlay.SplitPath(schedule.Sender, schedule.Path)
 	if p.isBlocked(schedule.Path, route.tunnels[route.tunnelCount-1]) {
@@ -173,9 +174,9 @@ func (p *Plane) drawGroup(s *stream, route *pathCrossing, sendTime time.Duration
 	inbound, random := &s.inbound, p.options.Random
 	groupSize := endCount - inbound.drawnCount
 	delay, isDelivered := route.transmitPacket(random)
-	group := arrival{expectedCount: endCount, receivedCount: 1}
+	group := arrival{expectedCount: endCount + inbound.numberOffset, receivedCount: 1}
 	if !isDelivered {
-		group.expectedCount, group.receivedCount = endCount-1, 0
+		group.expectedCount, group.receivedCount = group.expectedCount-1, 0
 	}
 	if groupSize > 1 {
 		quality := route.getQuality()
