@@ -42,15 +42,8 @@ type notification struct {
 // observeLag records that an activity of the lab has just ended lag late. It returns the previous maximum.
 func (c *Cluster) observeLag(kind lagKind, lag time.Duration) time.Duration {
 	d, now := &c.disturbances, c.group.Now()
-	disturbance := history.Disturbance{Start: now - lag, End: now, Kind: history.DisturbanceClient, Delay: lag}
-	switch {
-	case lag > minClientLag && kind == faultLag && c.group.IsRoot(): // The history has the root's time for the fault of all hosts.
-		for index := range c.scenario.Topology.Sites {
-			disturbance.Site = c.scenario.Topology.Sites[index].ID
-			d.bySite.Add(disturbance)
-		}
-	case lag > minClientLag:
-		d.lags.Add(disturbance)
+	if lag > minClientLag {
+		d.lags.Add(history.Disturbance{Start: now - lag, End: now, Kind: history.DisturbanceClient, Delay: lag})
 	}
 	return c.monitor.observeLag(kind, lag)
 }

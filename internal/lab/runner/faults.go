@@ -73,7 +73,12 @@ func (f *faultDriver) advanceTimeline() (time.Duration, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	deadline := f.timeline.NextDeadline()
-	err := f.timeline.Advance(min(c.Now(), c.scenario.EndTime()-1))
+	now := min(c.Now(), c.scenario.EndTime()-1)
+	if c.group.HostCount() > 1 {
+		// The history gets the scheduled time, which no host precedes. Each records how much later it applied the step.
+		now = min(now, deadline)
+	}
+	err := f.timeline.Advance(now)
 	c.observeLag(faultLag, c.Now()-deadline)
 	for _, fault := range f.timeline.Faults()[f.loggedCount:] {
 		f.loggedCount++
