@@ -29,6 +29,7 @@ type Request struct {
 func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 	plan, ranked := p.startPlan(), p.rankPaths(now, request.Paths, request.Policy, 0)
 	isMeasured := request.FirstAnswerTime == 0
+	ranked.demoteUnprovenRelays()
 	if isMeasured && !request.IsOverdue && request.WaitTime < newSiteTimeout && testUnmeasuredSites(plan, &ranked) {
 		return plan
 	}
@@ -51,12 +52,17 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 		return p.placeByDefaultOrder(now, plan, &ranked, &request)
 	// A search tests its paths together, however long the flow has waited for it.
 	case isWaiting && !request.IsOverdue && (request.WaitTime < betterPathTimeout ||
-		ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):
+		ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout ||
+		ranked.candidates[0].Path.IsRelayed() && request.WaitTime < searchTimeout && slices.ContainsFunc(plan.Tests, isSuspectTunnel)):
 		return plan
 	case !ranked.isWithinSLA():
 		plan.Search = SearchBetter
 	}
 	return p.choosePlacement(plan, &ranked)
+}
+
+func isSuspectTunnel(path *PathState) bool {
+	return !path.isFallback() && path.Liveness == LivenessSuspect && !path.IsOverdue && !path.IsUplinkSilent
 }
 
 // testRecentFallbacks adds a test of each metered or relayed path that delivered within the window. A search may take longer to find it again.

@@ -1,30 +1,38 @@
 package selector_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/selector"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-func TestNewFlowIsExpectedToTakeARelayOverTheSameLossyUplink(t *testing.T) {
+func TestNewFlowTakesARelayOnlyIfItAvoidsTheTunnelsFault(t *testing.T) {
 	withSlowTest := func(s *selector.PathState) { s.IsTesting, s.Timeout = true, 700*time.Millisecond }
 	withEarlierTest := func(s *selector.PathState) { s.LastTestTime = subtractAge(time.Second) }
-	for name, candidates := range map[string]paths{
-		"two samples show less loss": {newPath(mpls, 48, withLoss(0.5, 3.2)), newPath(relayed, 105, withLoss(0, 1.3), withSampleCount(2))},
+	withScope := func(scope estimator.Scope) option { return func(s *selector.PathState) { s.Estimate.LossScope = scope } }
+	for name, testCase := range map[string]struct {
+		candidates      paths
+		isRelayExpected bool
+	}{
+		"two samples show less loss": {
+			candidates: paths{newPath(mpls, 48, withLoss(0.5, 3.2)), newPath(relayed, 105, withLoss(0, 1.3), withSampleCount(2))},
+		},
 		"slow tunnel is under test": {
-			newPath(mpls, 100, withLiveness(selector.LivenessSuspect), withSlowTest), newPath(relayed, 140, withEarlierTest),
+			candidates: paths{newPath(mpls, 100, withLiveness(selector.LivenessSuspect), withSlowTest), newPath(relayed, 140, withEarlierTest)},
+		},
+		"loss on the shared uplink": {
+			candidates: paths{newPath(mpls, 48, withLoss(8, 10), withScope(estimator.ScopeLocalUplink)), newPath(relayed, 105, withEarlierTest)},
+		},
+		"enough samples without loss": {paths{newPath(mpls, 48, withLoss(8, 10)), newPath(relayed, 105, withEarlierTest)}, true},
+		"loss in transit": {
+			paths{newPath(mpls, 48, withLoss(8, 10), withScope(estimator.ScopeTransit)), newPath(relayed, 105, withEarlierTest, withSampleCount(2))}, true,
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			plan := newPlanner().Place(now, selector.Request{Policy: bulk, Paths: candidates, WaitTime: 200 * time.Millisecond})
-			var violation error
-			if len(plan.Targets) > 0 && plan.Targets[0].Path == relayed {
-				violation = fmt.Errorf("the flow takes %+v, expected the tunnel or a wait", relayed)
-			}
-			knownbug.ExpectFailure(t, 512, violation)
-		})
+		plan := newPlanner().Place(now, selector.Request{Policy: bulk, Paths: testCase.candidates, WaitTime: 200 * time.Millisecond})
+		if takesRelay := len(plan.Targets) > 0 && plan.Targets[0].Path == relayed; takesRelay != testCase.isRelayExpected {
+			t.Errorf("%s: takes the relay %t, expected %t", name, takesRelay, testCase.isRelayExpected)
+		}
 	}
 }

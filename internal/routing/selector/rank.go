@@ -103,7 +103,9 @@ func hashRelay(localSite mesh.SiteID, path mesh.Path) float64 {
 
 // Rank returns those of paths that may take a flow of flowPolicy at now, best first. The result is valid until the next call.
 func (p *Planner) Rank(now mesh.Time, paths []PathState, flowPolicy *policy.Policy) []Candidate {
-	return p.rankPaths(now, paths, flowPolicy, 0).candidates
+	ranked := p.rankPaths(now, paths, flowPolicy, 0)
+	ranked.demoteUnprovenRelays()
+	return ranked.candidates
 }
 
 // ranking is the result of rankPaths.
