@@ -49,7 +49,11 @@ func (c *checker) findDecisionProblem(flow *flowLog, decision pathEvent, path me
 	if decision.Reason != mesh.ReasonDefaultPath || path != decision.To {
 		return deliveryProblem
 	}
-	if preferred, found := c.findPreferredDefaultPath(flow, path, window); found {
+	sinceRequest := window
+	if startup, hasRestarted := c.model.FindStartup(flow.Source, decision.Time); decision.IsPlacement && hasRestarted {
+		sinceRequest.Start = min(window.Start, startup.Start) // The client opens its tuple again at the start.
+	}
+	if preferred, found := c.findPreferredDefaultPath(flow, path, sinceRequest); found {
 		return fmt.Sprintf("but default_path prefers [%s], which was alive", c.model.FormatPath(flow.Source, preferred))
 	}
 	if decision.isChange() && deliveryProblem != "" {

@@ -64,6 +64,23 @@ func TestPlacementOnThePeersPathIsADecisionAndNoChange(t *testing.T) {
 	})
 }
 
+func TestDefaultOrderOfAReopenedTupleCountsFromItsRequest(t *testing.T) {
+	reopen := func(b *fixture.Builder) {
+		b.AddDeliveries(fixture.MPLSPath, 0, 10, 0)
+		b.AddDeliveries(fixture.ISPPath, 20, 90, 0)
+		b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).AddEvent(fixture.EastBranch, 22, history.FlowEvent{
+			Kind: history.FlowBound, Path: fixture.ISPPath, Reason: mesh.ReasonDefaultPath, IsPlacement: true,
+		})
+	}
+	failFor := func(duration string) []string {
+		return []string{rebootSource, "{at: 11s, for: " + duration + ", action: fail, uplinks: {name: east-1, carrier: mpls}}"}
+	}
+	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
+		"repaired before the request": {failFor("8s"), reopen, "default_path prefers"},
+		"repaired during the wait":    {failFor("10800ms"), reopen, ""},
+	})
+}
+
 func TestMoveThatOnlyPeerAppliedCountsFromThen(t *testing.T) {
 	moveAgainAt := func(instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
