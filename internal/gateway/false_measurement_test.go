@@ -97,20 +97,15 @@ func TestFalseMeasurementsFailNoPathThatAvoidsTheirSender(t *testing.T) {
 		reporter.runStep(f, max(0, min(1, step%100-30)))
 	}
 	expectNothingDown(t, f.source, func(path mesh.Path) bool { return path.Site == 1 || path.Relay == 1 })
-	for _, move := range f.moves { // The reports of loss may make another path seem cheaper.
-		if move.Decision.Reason == mesh.ReasonPathFailed {
-			t.Errorf("move %+v, expected none for a failure", move)
-		}
-	}
+	f.expectMoveCount(0)
 	if loss := f.source.ListPaths(f.Now, toTarget.Site)[0].Metrics.LossPercent; loss < 99 {
 		t.Errorf("estimated loss of %.1f%%, expected the reported 100%%", loss)
 	}
-	path := f.decisions[id].Path
-	failUplinks(f.target, path.Remote)
+	failUplinks(f.target, mpls)
 	for range 300 {
 		reporter.runStep(f, 1)
 	}
-	f.expectDecision(id, mpls+isp-path.Local, mesh.ReasonPathFailed)
+	f.expectDecision(id, isp, mesh.ReasonPathFailed)
 }
 
 func TestProbeFloodUsesBoundedMemory(t *testing.T) {

@@ -4,15 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 // Virtual time does not count the CPU time of the events, so the test demands that they begin early enough for it.
 func TestLargeTableLeavesTimeForItsMoves(t *testing.T) {
 	const flowCount = 100_000
-	const eventDuration = flowCount * 2 * time.Microsecond // see BenchmarkFailover in routing/flow
-	for priority, timeout := range map[int]time.Duration{4: 1600 * time.Millisecond, 1: mesh.MaxFailoverTime - eventDuration} {
+	for priority, timeout := range map[int]time.Duration{4: 1600 * time.Millisecond, 1: 2200 * time.Millisecond} {
 		f, id := newTwoPathFixture(t, priority, 10*time.Millisecond)
 		if priority == 1 {
 			f.startDwellTime(id)

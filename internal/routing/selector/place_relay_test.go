@@ -11,7 +11,9 @@ import (
 func TestNewFlowTakesARelayOnlyIfItAvoidsTheTunnelsFault(t *testing.T) {
 	withSlowTest := func(s *selector.PathState) { s.IsTesting, s.Timeout = true, 700*time.Millisecond }
 	withEarlierTest := func(s *selector.PathState) { s.LastTestTime = subtractAge(time.Second) }
-	withScope := func(scope estimator.Scope) option { return func(s *selector.PathState) { s.Estimate.LossScope = scope } }
+	withScope := func(scope estimator.Scope) option {
+		return func(s *selector.PathState) { s.Estimate.LossScope = scope }
+	}
 	for name, testCase := range map[string]struct {
 		candidates      paths
 		isRelayExpected bool

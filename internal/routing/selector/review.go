@@ -292,6 +292,8 @@ func (p *Planner) isWorthDrifting(current, best *Candidate, flowPolicy *policy.P
 		return best.Preference < current.Preference
 	case avoidsFallback(current, best):
 		return best.Cost < current.Cost
+	case current.Estimate.LossScope != estimator.ScopeUnknown && current.Estimate.OwnLossPercent == 0 && current.Estimate.Mean.LossPercent > 0:
+		return false // Only other paths or a peer's report show the loss, and a move for cost can wait for the path's own packets.
 	case best.isFallback() && !current.isFallback() && (!hasOwnLoss(&current.Estimate.Lower) || flowPolicy.SLA.LossPercent < policy.NoLossLimit):
 		return false
 	}

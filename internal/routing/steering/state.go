@@ -49,13 +49,13 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 	return state
 }
 
-// These are twice the times that the move of a group, and the event of one of its members, take on an idle core.
-const moveDurationPerGroup, moveDurationPerMember = 8 * time.Microsecond, 2 * time.Microsecond
+// moveDuration is over twice the time that an idle core takes for the move of a group, or to report it to the client of one member.
+const moveDuration = 8 * time.Microsecond
 
 // estimateMoveDuration returns the time for a failover of all owned flows, which may share the failed uplink.
 func (s *Steering) estimateMoveDuration() time.Duration {
 	memberCount, _ := s.table.PathGroups().CountMembers()
-	return time.Duration(s.groupCount)*moveDurationPerGroup + time.Duration(memberCount)*moveDurationPerMember
+	return time.Duration(s.groupCount+memberCount) * moveDuration
 }
 
 // GetEvidence implements flow.Selector. A path that the inventory no longer has counts as a failed one.
