@@ -96,6 +96,10 @@ func (t *Table) handleGroupEvent(event pathgroup.Event) {
 		}
 	case pathgroup.EventAnswered:
 		t.handleAnswer(now, event.Answer, group)
+	case pathgroup.EventNamed: // The test of the holder's paths then runs during the wait for the other sites, and not after it.
+		if flow := t.pending.byTuple[TupleKey(event.Answer.Key)]; flow != nil && flow.pending.isQuerying {
+			t.setHolder(now, flow, group)
+		}
 	}
 	if group != nil && t.mayHaveFlows(event.Group) && (event.Member == nil || group.CountMembers() == 1) {
 		t.options.OnPathUse(now, &group.Paths)

@@ -157,6 +157,20 @@ func TestRebootKeepsATupleOnAPathThatAnEditHasForbidden(t *testing.T) {
 	expectEqual(t, "uplink afterwards", f.getInfo(id).Decision.Path.Local, 1)
 }
 
+// The older tuple is new, so only the second has a holder.
+func TestReopenedTupleOnADeadPathWaitsOnlyOnceBesideASilentSite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	original := f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path
+	setCutOff(f.Nodes[2-original.Site], true)
+	f.owner.IsUplinkFailed[original.Local] = true
+	f.owner.Reboot(t)
+	f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 2))
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(mesh.MaxFailoverTime)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, original.Site)
+}
+
 func TestTupleKeepsItsSiteAfterALongWaitForTheReplicas(t *testing.T) {
 	t.Parallel()
 	storage := &replaceableStorage{store.NewMemory()}

@@ -23,6 +23,8 @@ const (
 	EventSplit
 	// EventAnswered reports the end of a query. Group is the tuple's group or mirror, or nil.
 	EventAnswered
+	// EventNamed reports that a site has named Group for the tuple of a query that still awaits other sites.
+	EventNamed
 	// EventConfirmed reports that the remote site has an owned member of an earlier process, on the present paths of its group,
 	// or that an inbound member is no longer an orphan.
 	EventConfirmed
@@ -52,7 +54,7 @@ type Event struct {
 	Previous *Route  // EventChanged and EventSplit only
 	Member   *Member // EventJoined, EventLeft, EventSplit and EventConfirmed only
 	Cause    Cause   // EventClosed and EventLeft only
-	Answer   *Answer // EventAnswered only
+	Answer   *Answer // EventAnswered and EventNamed only
 }
 
 func (t *Table) emitEvent(now mesh.Time, event Event) {

@@ -174,6 +174,8 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		asked.answer.mergeAnswer(site, &record.Answer, group)
 		if len(asked.unansweredSites) == 0 {
 			t.endQuery(now, asked.query)
+		} else if group != nil {
+			t.emitEvent(now, Event{Kind: EventNamed, Group: group, Answer: &asked.answer})
 		}
 	}
 }
