@@ -61,7 +61,7 @@ func (t *thread) wake() {
 // bufferPacket queues a packet for the next wake-up. It returns false if the socket buffer is full.
 func (t *thread) bufferPacket(received *packet) bool {
 	bufferedBytes := &t.bufferedBytes[received.toUplink][received.urgency]
-	if *bufferedBytes >= socketBufferSize {
+	if float64(*bufferedBytes)*t.process.loadFactor >= socketBufferSize { // Each packet stands for loadFactor, in its size as in its cost.
 		return false
 	}
 	*bufferedBytes += len(received.payload) + packetOverhead
