@@ -57,11 +57,16 @@ func listFlows(
 	}
 }
 
-// writeFlowTable omits the columns of second paths if they would be empty, because the table is wide.
+// writeFlowTable omits the columns of second paths and of repair if they would be empty, because the table is wide.
 func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) {
 	headings := []string{"ID", "OWNER", "POLICY", "PATH", "ON PATH", "REASON", "VERSION", "RATE", "SERVICE", "TUPLE"}
 	if slices.ContainsFunc(response.GetFlows(), hasRedundancy) {
 		headings = append(headings, "SECOND PATH", "COPIES")
+	}
+	columnCount := len(headings)
+	hasRepair := slices.ContainsFunc(response.GetFlows(), func(flow *pathmeshv1.Flow) bool { return flow.GetRepair() != "" })
+	if hasRepair {
+		headings = append(headings, "REPAIR")
 	}
 	output.writeRow(headings...)
 	for _, flow := range response.GetFlows() {
@@ -77,7 +82,7 @@ func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) 
 			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), formatFlowTuple(flow),
 			formatSecondPath(decision), formatCopyCounters(flow.GetCopies()),
 		}
-		output.writeRow(cells[:len(headings)]...)
+		output.writeRow(append(cells[:columnCount], flow.GetRepair())[:len(headings)]...)
 	}
 }
 

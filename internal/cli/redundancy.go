@@ -28,6 +28,9 @@ func writeFlowRedundancy(output *textOutput, flow *pathmeshv1.Flow) {
 	if flow.GetCopies() != nil {
 		output.writeRow("Copies:", formatCopyCounters(flow.GetCopies()))
 	}
+	if flow.GetRepair() != "" {
+		output.writeRow("Repair:", flow.GetRepair()+"; the loss below is that before repair")
+	}
 }
 
 func writeRedundancyStatus(output *textOutput, status *pathmeshv1.RedundancyStatus) {
@@ -36,5 +39,10 @@ func writeRedundancyStatus(output *textOutput, status *pathmeshv1.RedundancyStat
 	}
 	if status.GetCopies() != nil {
 		output.writeRow("Copies:", formatCopyCounters(status.GetCopies()))
+	}
+	repair := status.GetRepair()
+	if restoredCount := repair.GetParityPackets() + repair.GetRetransmittedPackets(); restoredCount+repair.GetSentBytes() > 0 {
+		output.writeRow("Repair:", fmt.Sprintf("on %s, %s restored, %d lost, %s sent", formatQuantity(int(repair.PathCount), "path", "paths"),
+			formatQuantity(int(restoredCount), "packet", "packets"), repair.LostPackets, units.Size(repair.SentBytes).FormatRounded()))
 	}
 }

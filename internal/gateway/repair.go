@@ -14,10 +14,10 @@ func (g *Gateway) applyRepair() {
 	}
 }
 
-// FindRepairMethod returns how the local site repairs the loss of the packets that it sends for the flows of flowPolicy with decision.
-func (g *Gateway) FindRepairMethod(decision mesh.Decision, flowPolicy *policy.Policy) mesh.RepairMethod {
-	if decision.Path.Site == 0 || decision.Second.IsActive() {
+// FindRepairMethod returns how the local site repairs the loss of the packets that it sends for the flows of the policy with id and decision.
+func (g *Gateway) FindRepairMethod(decision mesh.Decision, id policy.ID) mesh.RepairMethod {
+	if decision.Path.Site == 0 {
 		return mesh.RepairMethod{}
 	}
-	return g.shards.GetRepairPlan(decision.Path).GetMethod(uint32(flowPolicy.ID))
+	return g.shards.GetRepairPlan(decision.Path).GetMethod(uint32(id), decision.Second.IsActive())
 }

@@ -49,16 +49,21 @@ func (m RepairMethod) String() string {
 // RepairPlan holds the methods for the packets that the local site sends on one path. It is immutable.
 type RepairPlan struct {
 	RoundTrip time.Duration
-	// Methods is indexed by policy ID. It applies to the flows whose first path it is, and that send no copies on a second path.
+	// Methods is indexed by policy ID. It applies to the flows whose first path it is.
 	Methods map[uint32]RepairMethod
 }
 
-// GetMethod returns the zero value if p is nil.
-func (p *RepairPlan) GetMethod(policyID uint32) RepairMethod {
+// GetMethod returns the zero value if p is nil. A flow with copies on a second path gets no parity, which would repeat their
+// work. It keeps its retransmissions, because an outage of a link that both paths cross takes both copies.
+func (p *RepairPlan) GetMethod(policyID uint32, hasCopies bool) RepairMethod {
 	if p == nil {
 		return RepairMethod{}
 	}
-	return p.Methods[policyID]
+	method := p.Methods[policyID]
+	if hasCopies {
+		method.ParityGroupSize, method.KeepsOrder = 0, false
+	}
+	return method
 }
 
 // GetRepairRetryInterval returns the time after which a receiver repeats a request on a path with roundTrip.

@@ -23,12 +23,25 @@ const (
 	RepairFull
 )
 
+// RepairEvidence is why a receiver grants repair. Most faults affect both directions, so the other end answers with a grant of its own.
+type RepairEvidence uint8
+
+const (
+	// EvidenceWeak is one lost packet, or the other end's word. It spreads no further.
+	EvidenceWeak RepairEvidence = iota
+	// EvidenceShared is the loss of other paths with a link in common.
+	EvidenceShared
+	// EvidenceMeasured is the path's own loss.
+	EvidenceMeasured
+)
+
 // RepairGrant describes the loss of the data packets on the path that carries it, and lets their sender repair it.
 // Its layout, with sizes in bytes:
 //
-//	type 1, level 1, flags 1, loss 2
+//	type 1, level 1, evidence 1, flags 1, loss 2
 type RepairGrant struct {
 	Level    RepairLevel
+	Evidence RepairEvidence
 	IsBursty bool    // most packets are lost in outages
 	Loss     float64 // outside those, from 0 to 1
 }
@@ -37,7 +50,7 @@ const repairIsBursty = 1
 
 // Append appends the encoding of g to buffer.
 func (g RepairGrant) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(MessageRepairGrant), byte(g.Level), encodeFlag(g.IsBursty, repairIsBursty))
+	buffer = append(buffer, byte(MessageRepairGrant), byte(g.Level), byte(g.Evidence), encodeFlag(g.IsBursty, repairIsBursty))
 	return binary.BigEndian.AppendUint16(buffer, uint16(math.Round(min(max(g.Loss, 0), 1)*math.MaxUint16)))
 }
 
@@ -46,10 +59,12 @@ func ParseRepairGrant(message []byte) (RepairGrant, error) {
 	reader := NewReader(message)
 	reader.ReadUint8()
 	grant := RepairGrant{
-		Level: RepairLevel(reader.ReadUint8()), IsBursty: reader.ReadUint8()&repairIsBursty != 0, Loss: float64(reader.ReadUint16()) / math.MaxUint16,
+		Level: RepairLevel(reader.ReadUint8()), Evidence: RepairEvidence(reader.ReadUint8()),
+		IsBursty: reader.ReadUint8()&repairIsBursty != 0, Loss: float64(reader.ReadUint16()) / math.MaxUint16,
 	}
-	if grant.Level > RepairFull {
-		return RepairGrant{}, fmt.Errorf("repair level is %d, expected at most %d", grant.Level, RepairFull)
+	if grant.Level > RepairFull || grant.Evidence > EvidenceMeasured {
+		return RepairGrant{}, fmt.Errorf(
+			"repair level is %d and evidence %d, expected at most %d and %d", grant.Level, grant.Evidence, RepairFull, EvidenceMeasured)
 	}
 	return grant, reader.Err()
 }

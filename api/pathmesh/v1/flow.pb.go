@@ -524,7 +524,9 @@ type Flow struct {
 	// ListFlows and ExplainFlow only: what the second path has cost and saved at this gateway. Absent if nothing was counted.
 	Copies *CopyCounters `protobuf:"bytes,10,opt,name=copies,proto3" json:"copies,omitempty"`
 	// Empty for the default segment.
-	Segment       string `protobuf:"bytes,11,opt,name=segment,proto3" json:"segment,omitempty"`
+	Segment string `protobuf:"bytes,11,opt,name=segment,proto3" json:"segment,omitempty"`
+	// ListFlows and ExplainFlow only: how this gateway now repairs the loss of the packets that it sends, such as "retransmission". Empty without repair.
+	Repair        string `protobuf:"bytes,20,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *Flow) GetCopies() *CopyCounters {
 func (x *Flow) GetSegment() string {
 	if x != nil {
 		return x.Segment
+	}
+	return ""
+}
+
+func (x *Flow) GetRepair() string {
+	if x != nil {
+		return x.Repair
 	}
 	return ""
 }
@@ -2113,7 +2122,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\v2\x11.pathmesh.v1.FlowR\x04flow\"\"\n" +
 	"\x10CloseFlowRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x13\n" +
-	"\x11CloseFlowResponse\"\xe4\x02\n" +
+	"\x11CloseFlowResponse\"\xfc\x02\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x16\n" +
@@ -2126,7 +2135,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\bpriority\x18\t \x01(\rR\bpriority\x121\n" +
 	"\x06copies\x18\n" +
 	" \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\x12\x18\n" +
-	"\asegment\x18\v \x01(\tR\asegment\"\xd4\x02\n" +
+	"\asegment\x18\v \x01(\tR\asegment\x12\x16\n" +
+	"\x06repair\x18\x14 \x01(\tR\x06repair\"\xd4\x02\n" +
 	"\bDecision\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

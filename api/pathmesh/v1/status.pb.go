@@ -399,7 +399,9 @@ type RedundancyStatus struct {
 	ActiveFlowCount uint32 `protobuf:"varint,1,opt,name=active_flow_count,json=activeFlowCount,proto3" json:"active_flow_count,omitempty"`
 	PausedFlowCount uint32 `protobuf:"varint,2,opt,name=paused_flow_count,json=pausedFlowCount,proto3" json:"paused_flow_count,omitempty"`
 	// Totals since the process started. Absent if no data plane counts copies.
-	Copies        *CopyCounters `protobuf:"bytes,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	Copies *CopyCounters `protobuf:"bytes,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Absent without the built-in forwarder.
+	Repair        *RepairStatus `protobuf:"bytes,4,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,101 @@ func (x *RedundancyStatus) GetCopies() *CopyCounters {
 	return nil
 }
 
+func (x *RedundancyStatus) GetRepair() *RepairStatus {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+// RepairStatus describes the parity and the retransmissions on lossy paths. The counts are totals since the process started.
+type RepairStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The paths on which this gateway now repairs what it sends.
+	PathCount uint32 `protobuf:"varint,1,opt,name=path_count,json=pathCount,proto3" json:"path_count,omitempty"`
+	// Parity packets, markers and retransmissions.
+	SentPackets uint64 `protobuf:"varint,2,opt,name=sent_packets,json=sentPackets,proto3" json:"sent_packets,omitempty"`
+	SentBytes   uint64 `protobuf:"varint,3,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// Inbound packets that parity restored, that a retransmission restored, and that stayed lost.
+	ParityPackets        uint64 `protobuf:"varint,4,opt,name=parity_packets,json=parityPackets,proto3" json:"parity_packets,omitempty"`
+	RetransmittedPackets uint64 `protobuf:"varint,5,opt,name=retransmitted_packets,json=retransmittedPackets,proto3" json:"retransmitted_packets,omitempty"`
+	LostPackets          uint64 `protobuf:"varint,6,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RepairStatus) Reset() {
+	*x = RepairStatus{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairStatus) ProtoMessage() {}
+
+func (x *RepairStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
+func (*RepairStatus) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RepairStatus) GetPathCount() uint32 {
+	if x != nil {
+		return x.PathCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetSentPackets() uint64 {
+	if x != nil {
+		return x.SentPackets
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetParityPackets() uint64 {
+	if x != nil {
+		return x.ParityPackets
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetRetransmittedPackets() uint64 {
+	if x != nil {
+		return x.RetransmittedPackets
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetLostPackets() uint64 {
+	if x != nil {
+		return x.LostPackets
+	}
+	return 0
+}
+
 type ServiceStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -471,7 +568,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +580,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +593,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -548,7 +645,7 @@ type EventCounters struct {
 
 func (x *EventCounters) Reset() {
 	*x = EventCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +657,7 @@ func (x *EventCounters) String() string {
 func (*EventCounters) ProtoMessage() {}
 
 func (x *EventCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +670,7 @@ func (x *EventCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounters.ProtoReflect.Descriptor instead.
 func (*EventCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EventCounters) GetFlowDecisions() map[string]uint64 {
@@ -638,7 +735,7 @@ type UplinkStatus struct {
 
 func (x *UplinkStatus) Reset() {
 	*x = UplinkStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +747,7 @@ func (x *UplinkStatus) String() string {
 func (*UplinkStatus) ProtoMessage() {}
 
 func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +760,7 @@ func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStatus.ProtoReflect.Descriptor instead.
 func (*UplinkStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UplinkStatus) GetName() string {
@@ -805,7 +902,7 @@ type PacketCounters struct {
 
 func (x *PacketCounters) Reset() {
 	*x = PacketCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +914,7 @@ func (x *PacketCounters) String() string {
 func (*PacketCounters) ProtoMessage() {}
 
 func (x *PacketCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +927,7 @@ func (x *PacketCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketCounters.ProtoReflect.Descriptor instead.
 func (*PacketCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PacketCounters) GetPackets() uint64 {
@@ -873,7 +970,7 @@ type PathMeasurements struct {
 
 func (x *PathMeasurements) Reset() {
 	*x = PathMeasurements{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +982,7 @@ func (x *PathMeasurements) String() string {
 func (*PathMeasurements) ProtoMessage() {}
 
 func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +995,7 @@ func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMeasurements.ProtoReflect.Descriptor instead.
 func (*PathMeasurements) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathMeasurements) GetLatencyMs() float64 {
@@ -974,7 +1071,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1083,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1096,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathStatus) GetPath() *Path {
@@ -1038,7 +1135,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1147,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1160,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 type ListPeersResponse struct {
@@ -1075,7 +1172,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1184,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1197,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPeersResponse) GetPeers() []*PeerStatus {
@@ -1129,7 +1226,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1238,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1251,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerStatus) GetSite() string {
@@ -1230,7 +1327,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1339,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1352,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListPathsRequest) GetSite() string {
@@ -1274,7 +1371,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1383,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1396,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListPathsResponse) GetPaths() []*PathStatus {
@@ -1320,7 +1417,7 @@ type QueryPathsRequest struct {
 
 func (x *QueryPathsRequest) Reset() {
 	*x = QueryPathsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1429,7 @@ func (x *QueryPathsRequest) String() string {
 func (*QueryPathsRequest) ProtoMessage() {}
 
 func (x *QueryPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1442,7 @@ func (x *QueryPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryPathsRequest.ProtoReflect.Descriptor instead.
 func (*QueryPathsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QueryPathsRequest) GetSite() string {
@@ -1372,7 +1469,7 @@ type QueryPathsResponse struct {
 
 func (x *QueryPathsResponse) Reset() {
 	*x = QueryPathsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1481,7 @@ func (x *QueryPathsResponse) String() string {
 func (*QueryPathsResponse) ProtoMessage() {}
 
 func (x *QueryPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1494,7 @@ func (x *QueryPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryPathsResponse.ProtoReflect.Descriptor instead.
 func (*QueryPathsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QueryPathsResponse) GetSite() string {
@@ -1426,7 +1523,7 @@ type QueriedPath struct {
 
 func (x *QueriedPath) Reset() {
 	*x = QueriedPath{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1535,7 @@ func (x *QueriedPath) String() string {
 func (*QueriedPath) ProtoMessage() {}
 
 func (x *QueriedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1548,7 @@ func (x *QueriedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueriedPath.ProtoReflect.Descriptor instead.
 func (*QueriedPath) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueriedPath) GetStatus() *PathStatus {
@@ -1481,7 +1578,7 @@ type ExplainFlowRequest struct {
 
 func (x *ExplainFlowRequest) Reset() {
 	*x = ExplainFlowRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1590,7 @@ func (x *ExplainFlowRequest) String() string {
 func (*ExplainFlowRequest) ProtoMessage() {}
 
 func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1603,7 @@ func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowRequest.ProtoReflect.Descriptor instead.
 func (*ExplainFlowRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExplainFlowRequest) GetSubject() isExplainFlowRequest_Subject {
@@ -1583,7 +1680,7 @@ type ExplainFlowResponse struct {
 
 func (x *ExplainFlowResponse) Reset() {
 	*x = ExplainFlowResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1692,7 @@ func (x *ExplainFlowResponse) String() string {
 func (*ExplainFlowResponse) ProtoMessage() {}
 
 func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1705,7 @@ func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowResponse.ProtoReflect.Descriptor instead.
 func (*ExplainFlowResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExplainFlowResponse) GetPolicy() string {
@@ -1730,7 +1827,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1839,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1852,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Candidate) GetStatus() *PathStatus {
@@ -1822,7 +1919,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1931,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1944,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -1880,7 +1977,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1989,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2002,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1944,7 +2041,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2053,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2066,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2149,7 +2246,7 @@ type FlowMove struct {
 
 func (x *FlowMove) Reset() {
 	*x = FlowMove{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2258,7 @@ func (x *FlowMove) String() string {
 func (*FlowMove) ProtoMessage() {}
 
 func (x *FlowMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2271,7 @@ func (x *FlowMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowMove.ProtoReflect.Descriptor instead.
 func (*FlowMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FlowMove) GetPolicy() string {
@@ -2268,7 +2365,7 @@ type SecondPathChange struct {
 
 func (x *SecondPathChange) Reset() {
 	*x = SecondPathChange{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2377,7 @@ func (x *SecondPathChange) String() string {
 func (*SecondPathChange) ProtoMessage() {}
 
 func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2390,7 @@ func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPathChange.ProtoReflect.Descriptor instead.
 func (*SecondPathChange) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SecondPathChange) GetPolicy() string {
@@ -2364,7 +2461,7 @@ type SetUplinkDrainedRequest struct {
 
 func (x *SetUplinkDrainedRequest) Reset() {
 	*x = SetUplinkDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2473,7 @@ func (x *SetUplinkDrainedRequest) String() string {
 func (*SetUplinkDrainedRequest) ProtoMessage() {}
 
 func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2486,7 @@ func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetUplinkDrainedRequest) GetUplink() string {
@@ -2422,7 +2519,7 @@ type SetUplinkDrainedResponse struct {
 
 func (x *SetUplinkDrainedResponse) Reset() {
 	*x = SetUplinkDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2531,7 @@ func (x *SetUplinkDrainedResponse) String() string {
 func (*SetUplinkDrainedResponse) ProtoMessage() {}
 
 func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2544,7 @@ func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
@@ -2469,7 +2566,7 @@ type SetServiceDrainedRequest struct {
 
 func (x *SetServiceDrainedRequest) Reset() {
 	*x = SetServiceDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2578,7 @@ func (x *SetServiceDrainedRequest) String() string {
 func (*SetServiceDrainedRequest) ProtoMessage() {}
 
 func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2591,7 @@ func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetServiceDrainedRequest) GetService() string {
@@ -2527,7 +2624,7 @@ type SetServiceDrainedResponse struct {
 
 func (x *SetServiceDrainedResponse) Reset() {
 	*x = SetServiceDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2636,7 @@ func (x *SetServiceDrainedResponse) String() string {
 func (*SetServiceDrainedResponse) ProtoMessage() {}
 
 func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2649,7 @@ func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{29}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetServiceDrainedResponse) GetService() *ServiceStatus {
@@ -2604,11 +2701,21 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12#\n" +
 	"\rmasked_source\x18\x04 \x01(\tR\fmaskedSource\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\x9d\x01\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\xd0\x01\n" +
 	"\x10RedundancyStatus\x12*\n" +
 	"\x11active_flow_count\x18\x01 \x01(\rR\x0factiveFlowCount\x12*\n" +
 	"\x11paused_flow_count\x18\x02 \x01(\rR\x0fpausedFlowCount\x121\n" +
-	"\x06copies\x18\x03 \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\"\x8a\x01\n" +
+	"\x06copies\x18\x03 \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\x121\n" +
+	"\x06repair\x18\x04 \x01(\v2\x19.pathmesh.v1.RepairStatusR\x06repair\"\xee\x01\n" +
+	"\fRepairStatus\x12\x1d\n" +
+	"\n" +
+	"path_count\x18\x01 \x01(\rR\tpathCount\x12!\n" +
+	"\fsent_packets\x18\x02 \x01(\x04R\vsentPackets\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x03 \x01(\x04R\tsentBytes\x12%\n" +
+	"\x0eparity_packets\x18\x04 \x01(\x04R\rparityPackets\x123\n" +
+	"\x15retransmitted_packets\x18\x05 \x01(\x04R\x14retransmittedPackets\x12!\n" +
+	"\flost_packets\x18\x06 \x01(\x04R\vlostPackets\"\x8a\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2823,126 +2930,128 @@ func file_pathmesh_v1_status_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_status_proto_rawDescData
 }
 
-var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: pathmesh.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: pathmesh.v1.GetStatusResponse
 	(*Setting)(nil),                   // 2: pathmesh.v1.Setting
 	(*RedundancyStatus)(nil),          // 3: pathmesh.v1.RedundancyStatus
-	(*ServiceStatus)(nil),             // 4: pathmesh.v1.ServiceStatus
-	(*EventCounters)(nil),             // 5: pathmesh.v1.EventCounters
-	(*UplinkStatus)(nil),              // 6: pathmesh.v1.UplinkStatus
-	(*PacketCounters)(nil),            // 7: pathmesh.v1.PacketCounters
-	(*PathMeasurements)(nil),          // 8: pathmesh.v1.PathMeasurements
-	(*PathStatus)(nil),                // 9: pathmesh.v1.PathStatus
-	(*ListPeersRequest)(nil),          // 10: pathmesh.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),         // 11: pathmesh.v1.ListPeersResponse
-	(*PeerStatus)(nil),                // 12: pathmesh.v1.PeerStatus
-	(*ListPathsRequest)(nil),          // 13: pathmesh.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),         // 14: pathmesh.v1.ListPathsResponse
-	(*QueryPathsRequest)(nil),         // 15: pathmesh.v1.QueryPathsRequest
-	(*QueryPathsResponse)(nil),        // 16: pathmesh.v1.QueryPathsResponse
-	(*QueriedPath)(nil),               // 17: pathmesh.v1.QueriedPath
-	(*ExplainFlowRequest)(nil),        // 18: pathmesh.v1.ExplainFlowRequest
-	(*ExplainFlowResponse)(nil),       // 19: pathmesh.v1.ExplainFlowResponse
-	(*Candidate)(nil),                 // 20: pathmesh.v1.Candidate
-	(*ListEventsRequest)(nil),         // 21: pathmesh.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),        // 22: pathmesh.v1.ListEventsResponse
-	(*Event)(nil),                     // 23: pathmesh.v1.Event
-	(*FlowMove)(nil),                  // 24: pathmesh.v1.FlowMove
-	(*SecondPathChange)(nil),          // 25: pathmesh.v1.SecondPathChange
-	(*SetUplinkDrainedRequest)(nil),   // 26: pathmesh.v1.SetUplinkDrainedRequest
-	(*SetUplinkDrainedResponse)(nil),  // 27: pathmesh.v1.SetUplinkDrainedResponse
-	(*SetServiceDrainedRequest)(nil),  // 28: pathmesh.v1.SetServiceDrainedRequest
-	(*SetServiceDrainedResponse)(nil), // 29: pathmesh.v1.SetServiceDrainedResponse
-	nil,                               // 30: pathmesh.v1.EventCounters.FlowDecisionsEntry
-	nil,                               // 31: pathmesh.v1.EventCounters.FlowMovesEntry
-	(*PolicyStatus)(nil),              // 32: pathmesh.v1.PolicyStatus
-	(*SiteHealth)(nil),                // 33: pathmesh.v1.SiteHealth
-	(*CopyCounters)(nil),              // 34: pathmesh.v1.CopyCounters
-	(*Quality)(nil),                   // 35: pathmesh.v1.Quality
-	(*Path)(nil),                      // 36: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),           // 37: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                      // 38: pathmesh.v1.Flow
-	(*Route)(nil),                     // 39: pathmesh.v1.Route
-	(*timestamppb.Timestamp)(nil),     // 40: google.protobuf.Timestamp
-	(*SLABreach)(nil),                 // 41: pathmesh.v1.SLABreach
-	(*FiveTuple)(nil),                 // 42: pathmesh.v1.FiveTuple
-	(*ListRoutesRequest)(nil),         // 43: pathmesh.v1.ListRoutesRequest
-	(*GetHistoryRequest)(nil),         // 44: pathmesh.v1.GetHistoryRequest
-	(*ListPathSamplesRequest)(nil),    // 45: pathmesh.v1.ListPathSamplesRequest
-	(*ListRoutesResponse)(nil),        // 46: pathmesh.v1.ListRoutesResponse
-	(*GetHistoryResponse)(nil),        // 47: pathmesh.v1.GetHistoryResponse
-	(*ListPathSamplesResponse)(nil),   // 48: pathmesh.v1.ListPathSamplesResponse
+	(*RepairStatus)(nil),              // 4: pathmesh.v1.RepairStatus
+	(*ServiceStatus)(nil),             // 5: pathmesh.v1.ServiceStatus
+	(*EventCounters)(nil),             // 6: pathmesh.v1.EventCounters
+	(*UplinkStatus)(nil),              // 7: pathmesh.v1.UplinkStatus
+	(*PacketCounters)(nil),            // 8: pathmesh.v1.PacketCounters
+	(*PathMeasurements)(nil),          // 9: pathmesh.v1.PathMeasurements
+	(*PathStatus)(nil),                // 10: pathmesh.v1.PathStatus
+	(*ListPeersRequest)(nil),          // 11: pathmesh.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),         // 12: pathmesh.v1.ListPeersResponse
+	(*PeerStatus)(nil),                // 13: pathmesh.v1.PeerStatus
+	(*ListPathsRequest)(nil),          // 14: pathmesh.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),         // 15: pathmesh.v1.ListPathsResponse
+	(*QueryPathsRequest)(nil),         // 16: pathmesh.v1.QueryPathsRequest
+	(*QueryPathsResponse)(nil),        // 17: pathmesh.v1.QueryPathsResponse
+	(*QueriedPath)(nil),               // 18: pathmesh.v1.QueriedPath
+	(*ExplainFlowRequest)(nil),        // 19: pathmesh.v1.ExplainFlowRequest
+	(*ExplainFlowResponse)(nil),       // 20: pathmesh.v1.ExplainFlowResponse
+	(*Candidate)(nil),                 // 21: pathmesh.v1.Candidate
+	(*ListEventsRequest)(nil),         // 22: pathmesh.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 23: pathmesh.v1.ListEventsResponse
+	(*Event)(nil),                     // 24: pathmesh.v1.Event
+	(*FlowMove)(nil),                  // 25: pathmesh.v1.FlowMove
+	(*SecondPathChange)(nil),          // 26: pathmesh.v1.SecondPathChange
+	(*SetUplinkDrainedRequest)(nil),   // 27: pathmesh.v1.SetUplinkDrainedRequest
+	(*SetUplinkDrainedResponse)(nil),  // 28: pathmesh.v1.SetUplinkDrainedResponse
+	(*SetServiceDrainedRequest)(nil),  // 29: pathmesh.v1.SetServiceDrainedRequest
+	(*SetServiceDrainedResponse)(nil), // 30: pathmesh.v1.SetServiceDrainedResponse
+	nil,                               // 31: pathmesh.v1.EventCounters.FlowDecisionsEntry
+	nil,                               // 32: pathmesh.v1.EventCounters.FlowMovesEntry
+	(*PolicyStatus)(nil),              // 33: pathmesh.v1.PolicyStatus
+	(*SiteHealth)(nil),                // 34: pathmesh.v1.SiteHealth
+	(*CopyCounters)(nil),              // 35: pathmesh.v1.CopyCounters
+	(*Quality)(nil),                   // 36: pathmesh.v1.Quality
+	(*Path)(nil),                      // 37: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 38: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 39: pathmesh.v1.Flow
+	(*Route)(nil),                     // 40: pathmesh.v1.Route
+	(*timestamppb.Timestamp)(nil),     // 41: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 42: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 43: pathmesh.v1.FiveTuple
+	(*ListRoutesRequest)(nil),         // 44: pathmesh.v1.ListRoutesRequest
+	(*GetHistoryRequest)(nil),         // 45: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 46: pathmesh.v1.ListPathSamplesRequest
+	(*ListRoutesResponse)(nil),        // 47: pathmesh.v1.ListRoutesResponse
+	(*GetHistoryResponse)(nil),        // 48: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 49: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
-	6,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
-	5,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
-	4,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
-	32, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
+	7,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
+	6,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
+	5,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
+	33, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
 	3,  // 4: pathmesh.v1.GetStatusResponse.redundancy:type_name -> pathmesh.v1.RedundancyStatus
-	33, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
+	34, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
 	2,  // 6: pathmesh.v1.GetStatusResponse.settings:type_name -> pathmesh.v1.Setting
-	34, // 7: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
-	30, // 8: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	31, // 9: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
-	7,  // 10: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	7,  // 11: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	35, // 12: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
-	36, // 13: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	8,  // 14: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	12, // 15: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	9,  // 16: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	9,  // 17: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	17, // 18: pathmesh.v1.QueryPathsResponse.paths:type_name -> pathmesh.v1.QueriedPath
-	9,  // 19: pathmesh.v1.QueriedPath.status:type_name -> pathmesh.v1.PathStatus
-	37, // 20: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	38, // 21: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	24, // 22: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	20, // 23: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	39, // 24: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
-	9,  // 25: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	23, // 26: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	40, // 27: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	36, // 28: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	24, // 29: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	41, // 30: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	25, // 31: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
-	9,  // 32: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	9,  // 33: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	42, // 34: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	36, // 35: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
-	42, // 36: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
-	36, // 37: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
-	6,  // 38: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	4,  // 39: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 40: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	10, // 41: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	13, // 42: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	15, // 43: pathmesh.v1.StatusService.QueryPaths:input_type -> pathmesh.v1.QueryPathsRequest
-	43, // 44: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
-	18, // 45: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	21, // 46: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	44, // 47: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	45, // 48: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	26, // 49: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	28, // 50: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 51: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	11, // 52: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	14, // 53: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	16, // 54: pathmesh.v1.StatusService.QueryPaths:output_type -> pathmesh.v1.QueryPathsResponse
-	46, // 55: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
-	19, // 56: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	22, // 57: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	47, // 58: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	48, // 59: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	27, // 60: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	29, // 61: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	51, // [51:62] is the sub-list for method output_type
-	40, // [40:51] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	35, // 7: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
+	4,  // 8: pathmesh.v1.RedundancyStatus.repair:type_name -> pathmesh.v1.RepairStatus
+	31, // 9: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	32, // 10: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	8,  // 11: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	8,  // 12: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	36, // 13: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
+	37, // 14: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	9,  // 15: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	13, // 16: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	10, // 17: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	10, // 18: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	18, // 19: pathmesh.v1.QueryPathsResponse.paths:type_name -> pathmesh.v1.QueriedPath
+	10, // 20: pathmesh.v1.QueriedPath.status:type_name -> pathmesh.v1.PathStatus
+	38, // 21: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	39, // 22: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	25, // 23: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	21, // 24: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	40, // 25: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
+	10, // 26: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	24, // 27: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	41, // 28: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	37, // 29: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	25, // 30: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	42, // 31: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	26, // 32: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	10, // 33: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	10, // 34: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	43, // 35: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	37, // 36: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	43, // 37: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	37, // 38: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	7,  // 39: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	5,  // 40: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 41: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	11, // 42: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	14, // 43: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	16, // 44: pathmesh.v1.StatusService.QueryPaths:input_type -> pathmesh.v1.QueryPathsRequest
+	44, // 45: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
+	19, // 46: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	22, // 47: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	45, // 48: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	46, // 49: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	27, // 50: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	29, // 51: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 52: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	12, // 53: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	15, // 54: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	17, // 55: pathmesh.v1.StatusService.QueryPaths:output_type -> pathmesh.v1.QueryPathsResponse
+	47, // 56: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
+	20, // 57: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	23, // 58: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	48, // 59: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	49, // 60: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	28, // 61: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	30, // 62: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2955,13 +3064,13 @@ func file_pathmesh_v1_status_proto_init() {
 	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()
 	file_pathmesh_v1_routes_proto_init()
-	file_pathmesh_v1_status_proto_msgTypes[18].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[19].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),
 	}
-	file_pathmesh_v1_status_proto_msgTypes[19].OneofWrappers = []any{}
 	file_pathmesh_v1_status_proto_msgTypes[20].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[23].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[21].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[24].OneofWrappers = []any{
 		(*Event_Version)(nil),
 		(*Event_Uplink)(nil),
 		(*Event_Path)(nil),
@@ -2976,7 +3085,7 @@ func file_pathmesh_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_status_proto_rawDesc), len(file_pathmesh_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

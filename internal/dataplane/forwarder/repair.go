@@ -120,3 +120,6 @@ func (f *Forwarder) runRepair(ctx context.Context) {
 		worker.finishBatch()
 	}
 }
+
+// ReadRepairCounters returns the totals since Start. It is safe for concurrent use.
+func (f *Forwarder) ReadRepairCounters() mesh.RepairCounters { return f.repairs.counters.Read() }

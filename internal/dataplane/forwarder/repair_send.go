@@ -34,7 +34,7 @@ type outboundStream struct {
 // wrapPayload returns payload as a packet of its stream, or unchanged if it needs no repair. The result is valid until the next call.
 // The current route must be that of label, and have a plan.
 func (t *transmitter) wrapPayload(label *scheduler.Label, payload []byte) []byte {
-	method := t.repairPlan.GetMethod(label.RepairPolicyID)
+	method := t.repairPlan.GetMethod(label.RepairPolicyID, label.HasCopies)
 	if method.IsZero() || len(payload)+2*repair.Overhead > maxFragmentedSize {
 		return payload
 	}

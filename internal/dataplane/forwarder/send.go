@@ -104,8 +104,8 @@ func (r *packetRun) addPacket(route datapath.Route, state *flowState, buffer []b
 	added.label.Route, added.label.HostID, added.label.FlowID = route, state.hostID, state.flowID
 	added.label.TrafficClass, added.label.HeaderSize = ippacket.ReadTrafficClass(packet), uint8(len(header))
 	isAdapted := !wire.HasFlowHeader(header)
-	if !isAdapted && !route.IsCopy && !state.route.Paths.Second.IsActive() {
-		added.label.RepairPolicyID = uint32(state.policy)
+	if !isAdapted && !route.IsCopy {
+		added.label.RepairPolicyID, added.label.HasCopies = uint32(state.policy), state.route.Paths.Second.IsActive()
 	}
 	if len(header) <= headroom && !isAdapted {
 		added.payload = buffer[headroom-len(header):]

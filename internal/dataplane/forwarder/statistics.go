@@ -94,7 +94,7 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	c := &f.counters
 	statistics := Statistics{
 		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
-		Copies: f.ReadTotalCopies(), Repair: f.repairs.counters.Read(), FlowCount: f.countConnections(), ShaperRates: make(map[string]units.Rate),
+		Copies: f.ReadTotalCopies(), Repair: f.ReadRepairCounters(), FlowCount: f.countConnections(), ShaperRates: make(map[string]units.Rate),
 	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()

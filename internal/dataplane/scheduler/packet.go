@@ -21,7 +21,8 @@ type Label struct {
 	TrafficClass ippacket.TrafficClass
 	// HeaderSize is the number of bytes of the payload that precede its IP packet.
 	HeaderSize uint8
-	// RepairPolicyID selects the method of the path's mesh.RepairPlan. It is 0 for a payload that is never repaired.
+	// HasCopies and RepairPolicyID select the method of the path's mesh.RepairPlan. The ID is 0 for a payload that is never repaired.
+	HasCopies      bool
 	RepairPolicyID uint32
 	// KernelID identifies a packet on BreakoutPath within the kernel's queue.
 	KernelID uint32

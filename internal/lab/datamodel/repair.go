@@ -66,8 +66,8 @@ func (p *Plane) rebindRepair(now time.Duration, id history.FlowID, next *flowEnd
 		p.repairedRate -= previous.Rate
 	}
 	next.repair = flowRepair{}
-	if s := p.streams[next.path]; s != nil && next.copyPath == (mesh.Path{}) {
-		if method := s.outbound.repair.plan.GetMethod(uint32(next.Policy)); !method.IsZero() {
+	if s := p.streams[next.path]; s != nil {
+		if method := s.outbound.repair.plan.GetMethod(uint32(next.Policy), next.copyPath != (mesh.Path{})); !method.IsZero() {
 			next.repair = flowRepair{method, mesh.GetRepairRetryInterval(s.outbound.repair.plan.RoundTrip)}
 		}
 	}

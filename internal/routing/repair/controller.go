@@ -25,8 +25,8 @@ const (
 	// A grant is renewed every renewalInterval, and lasts for grantLifetime, so heavy loss rarely lets it expire.
 	renewalInterval = time.Second
 	grantLifetime   = 4500 * time.Millisecond
-	// reviewInterval is how often ended episodes and grants are deleted.
-	reviewInterval = 250 * time.Millisecond
+	// reviewInterval is how often the grants of paths without data are renewed, and those that have ended are deleted.
+	reviewInterval = 200 * time.Millisecond
 )
 
 // Rates holds the rates of some flows in each direction, by priority.
@@ -50,26 +50,31 @@ type Controller struct {
 	options  Options
 	repairer mesh.LossRepairer // nil while there is none
 
-	episodes   map[mesh.Path]*episode
-	grantIndex map[mesh.Path]*heldGrant
-	grants     []*heldGrant // in order of arrival, so that the data plane's calls repeat in a simulation
-	plans      map[conditions]*mesh.RepairPlan
-	reviewTime mesh.Time
-	buffer     []byte
+	// The slices are in order of creation, so that the messages and the data plane's calls repeat in a simulation.
+	episodeIndex map[mesh.Path]*episode
+	episodes     []*episode
+	grantIndex   map[mesh.Path]*heldGrant
+	grants       []*heldGrant
+	// suspicionEndTimes holds, by local uplink of a branch, until when the loss of one of its paths makes all of them suspect.
+	suspicionEndTimes [mesh.MaxUplinks]mesh.Time
+	plans             map[conditions]*mesh.RepairPlan
+	reviewTime        mesh.Time
+	buffer            []byte
 }
 
 // New returns a Controller that neither issues nor accepts grants until it has a data plane.
 func New(options Options) *Controller {
 	return &Controller{
-		options: options, episodes: map[mesh.Path]*episode{}, grantIndex: map[mesh.Path]*heldGrant{}, plans: map[conditions]*mesh.RepairPlan{},
+		options: options, episodeIndex: map[mesh.Path]*episode{}, grantIndex: map[mesh.Path]*heldGrant{},
+		plans: map[conditions]*mesh.RepairPlan{},
 	}
 }
 
 // SetDataPlane ends the repair of the previous data plane. repairer may be nil. The grants that peers hold expire by themselves.
 func (c *Controller) SetDataPlane(repairer mesh.LossRepairer) {
 	c.deleteGrants(func(*heldGrant) bool { return true })
-	clear(c.episodes)
-	c.repairer = repairer
+	clear(c.episodeIndex)
+	c.repairer, c.episodes = repairer, nil
 }
 
 // SetConfig activates next, whose policies apply to the running repair at once. It must follow probe.Shard.SetConfig.
@@ -94,9 +99,5 @@ func (c *Controller) Tick(now mesh.Time) {
 	}
 	c.reviewTime = now.Add(reviewInterval)
 	c.deleteGrants(func(held *heldGrant) bool { return now >= held.expiryTime || held.monitor.IsRemoved() })
-	for path, e := range c.episodes {
-		if now >= e.endTime {
-			delete(c.episodes, path)
-		}
-	}
+	c.reviewEpisodes(now)
 }

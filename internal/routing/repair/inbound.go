@@ -2,9 +2,11 @@ package repair
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -17,6 +19,8 @@ const (
 	// Repair continues for holdDuration after such loss, and for burstHoldDuration after an outage, because those are rarer.
 	holdDuration      = mesh.MaxMeasurementAge
 	burstHoldDuration = 30 * time.Second
+	// sharedHoldDuration applies to evidence that is renewed while it lasts.
+	sharedHoldDuration = 3 * time.Second
 	// minBurstCount packets, and more than have arrived, are missing from the sample that ends an outage.
 	minBurstCount = 4
 	// The mean loss has the time constant lossMemory, or that of minMemoryCount packets if that is longer.
@@ -52,15 +56,18 @@ func (c *lossCount) getBound(rootOffset float64) float64 {
 
 // episode is the time in which the inbound direction of a path has lately lost packets.
 type episode struct {
-	endTime mesh.Time
+	monitor   *probe.Monitor
+	startTime mesh.Time
+	// evidenceEndTimes holds until when each kind of evidence calls for repair.
+	evidenceEndTimes [wire.EvidenceMeasured + 1]mesh.Time
 	// quiet counts the packets that met no queue, outside outages. queued counts those that met the present queue.
 	quiet, queued lossCount
 	// onsetCount is the packets of onsetDuration before the episode, of which none was lost. It decays as quiet does.
 	onsetCount lossCount
 	groupLoss  float64 // the lower bound of the path's estimate
 
-	repairEndTime, burstEndTime, queueEndTime, congestionEndTime mesh.Time
-	isRandom                                                     bool // rate control has found that, and no policer since
+	burstEndTime, queueEndTime, congestionEndTime mesh.Time
+	isRandom                                      bool // rate control has found that, and no policer since
 
 	sent        wire.RepairGrant
 	sendTime    mesh.Time
@@ -72,24 +79,84 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample *mes
 	if c.repairer == nil {
 		return
 	}
-	e, groupLoss := c.episodes[path], 0.0
+	groupLoss := 0.0
 	readsEstimate := sample.StartTime/mesh.Time(estimateInterval) != sample.EndTime/mesh.Time(estimateInterval)
-	if readsEstimate && sample.ReceivedCount > 0 {
+	if readsEstimate {
 		groupLoss = c.options.Probes.MonitorPath(path).Estimate(now).Lower.LossPercent / 100
 	}
-	if e == nil {
-		if sample.LostCount <= 0 && groupLoss < onsetLoss/2 || c.options.Peers.GetMaxFeatureLevel(path.Site) < minFeatureLevel {
-			return
+	e, isSuspect := c.episodeIndex[path], groupLoss >= onsetLoss/2 || now < c.suspicionEndTimes[path.Local]
+	if e == nil && (isSuspect || sample.LostCount > 0) {
+		if e = c.startEpisode(now, path); e != nil {
+			e.onsetCount.expectedCount = float64(sample.ReceivedCount) * onsetDuration.Seconds() / max(sample.EndTime.Sub(sample.StartTime).Seconds(), 0.01)
 		}
-		e = &episode{endTime: now.Add(lossMemory)}
-		e.onsetCount.expectedCount = float64(sample.ReceivedCount) * onsetDuration.Seconds() / max(sample.EndTime.Sub(sample.StartTime).Seconds(), 0.01)
-		c.episodes[path] = e
+	}
+	if e == nil {
+		return
 	}
 	if readsEstimate {
 		e.groupLoss = groupLoss
 	}
 	e.addSample(now, sample, c.options.DescribeLoss(now, path))
-	c.sendGrant(now, path, e, e.describeGrant(now))
+	if isSuspect && now >= e.queueEndTime {
+		e.addEvidence(wire.EvidenceShared, now.Add(sharedHoldDuration))
+	}
+	if now < e.evidenceEndTimes[wire.EvidenceMeasured] && now >= e.congestionEndTime {
+		c.suspectUplink(now, path.Local)
+	}
+	c.sendGrant(now, e)
+}
+
+// startEpisode returns nil if the peer knows no grants.
+func (c *Controller) startEpisode(now mesh.Time, path mesh.Path) *episode {
+	if c.options.Peers.GetMaxFeatureLevel(path.Site) < minFeatureLevel {
+		return nil
+	}
+	e := &episode{monitor: c.options.Probes.MonitorPath(path), startTime: now}
+	c.episodeIndex[path], c.episodes = e, append(c.episodes, e)
+	return e
+}
+
+// suspectUplink takes the loss of one path as that of its local uplink. At a hub it is far likelier that of the remote one.
+func (c *Controller) suspectUplink(now mesh.Time, uplink mesh.UplinkIndex) {
+	if !c.options.Config.MayHaveManyPeers(c.options.Probes.Site().ID) {
+		c.suspicionEndTimes[uplink] = now.Add(sharedHoldDuration)
+	}
+}
+
+// answerGrant grants repair on a path whose other direction has got a grant with evidence.
+func (c *Controller) answerGrant(now mesh.Time, path mesh.Path, evidence wire.RepairEvidence) {
+	if evidence == wire.EvidenceWeak {
+		return
+	}
+	if evidence == wire.EvidenceMeasured {
+		c.suspectUplink(now, path.Local)
+	}
+	e := c.episodeIndex[path]
+	if e == nil {
+		e = c.startEpisode(now, path)
+	}
+	if e != nil && now >= e.queueEndTime {
+		e.addEvidence(wire.EvidenceWeak, now.Add(sharedHoldDuration))
+		c.sendGrant(now, e)
+	}
+}
+
+// reviewEpisodes renews the grants of the paths that have no data now, for their next flows, and deletes the episodes that have ended.
+func (c *Controller) reviewEpisodes(now mesh.Time) {
+	c.episodes = slices.DeleteFunc(c.episodes, func(e *episode) bool {
+		if !e.monitor.IsRemoved() {
+			c.sendGrant(now, e)
+			if e.repeatCount > 0 || now < max(e.startTime.Add(lossMemory), slices.Max(e.evidenceEndTimes[:]), e.congestionEndTime) {
+				return false
+			}
+		}
+		delete(c.episodeIndex, e.monitor.Path)
+		return true
+	})
+}
+
+func (e *episode) addEvidence(evidence wire.RepairEvidence, endTime mesh.Time) {
+	e.evidenceEndTimes[evidence] = max(e.evidenceEndTimes[evidence], endTime)
 }
 
 func (e *episode) addSample(now mesh.Time, sample *mesh.DataSample, cause ratecontrol.LossCause) {
@@ -103,30 +170,37 @@ func (e *episode) addSample(now mesh.Time, sample *mesh.DataSample, cause rateco
 	} else {
 		if lostCount >= minBurstCount && lostCount > sample.ReceivedCount {
 			e.burstEndTime, lostCount = now.Add(burstHoldDuration), 0
+			e.addEvidence(wire.EvidenceMeasured, e.burstEndTime)
 		}
 		e.queued = lossCount{}
 		e.quiet.addSample(sample, lostCount)
 		e.onsetCount.addSample(sample, lostCount)
-		if lostCount > 0 && e.onsetCount.getBound(0) >= onsetLoss || e.groupLoss >= onsetLoss/2 {
-			e.repairEndTime = now.Add(holdDuration)
+		if lostCount > 0 && e.onsetCount.getBound(-0.5) >= onsetLoss {
+			e.addEvidence(wire.EvidenceMeasured, now.Add(holdDuration))
+		} else if lostCount > 0 && e.onsetCount.getBound(0) >= onsetLoss {
+			e.addEvidence(wire.EvidenceWeak, now.Add(holdDuration))
 		}
 	}
 	// A queue that adds no loss may stand on a lossy line whenever a transfer fills it.
 	if cause.IsPoliced || isQueued && e.queued.getBound(-1) > e.quiet.getBound(1) {
 		e.congestionEndTime = now.Add(congestionPause)
 	}
-	if isQueued && sample.LostCount > 0 && now < e.repairEndTime && now >= e.congestionEndTime {
-		e.repairEndTime = now.Add(holdDuration)
+	if isQueued && sample.LostCount > 0 && e.sent.Level != wire.RepairNone && now >= e.congestionEndTime {
+		e.addEvidence(wire.EvidenceWeak, now.Add(holdDuration))
 	}
-	e.endTime = max(e.endTime, e.repairEndTime, e.burstEndTime, e.congestionEndTime)
 }
 
 // describeGrant returns the grant that the loss calls for, before admission.
 func (e *episode) describeGrant(now mesh.Time) wire.RepairGrant {
-	if now < e.congestionEndTime || now >= max(e.repairEndTime, e.burstEndTime) {
+	if now < e.congestionEndTime || now >= slices.Max(e.evidenceEndTimes[:]) {
 		return wire.RepairGrant{}
 	}
 	grant := wire.RepairGrant{Level: wire.RepairLight, IsBursty: now < e.burstEndTime, Loss: e.quiet.getBound(0)}
+	for evidence, endTime := range e.evidenceEndTimes {
+		if now < endTime {
+			grant.Evidence = wire.RepairEvidence(evidence)
+		}
+	}
 	// The estimate has the loss of the worse direction, so it applies only as far as this one's own packets allow.
 	grant.Loss = roundUpLoss(max(grant.Loss, min(e.groupLoss, e.quiet.getBound(1))))
 	switch {
@@ -138,16 +212,20 @@ func (e *episode) describeGrant(now mesh.Time) wire.RepairGrant {
 	return grant
 }
 
-// sendGrant sends next if it differs from the previous grant or renews it. A higher level needs room on the local uplink.
-func (c *Controller) sendGrant(now mesh.Time, path mesh.Path, e *episode, next wire.RepairGrant) {
+// sendGrant sends the grant of e if it differs from the previous one or renews it. A higher level needs room on the local uplink.
+func (c *Controller) sendGrant(now mesh.Time, e *episode) {
+	path, next := e.monitor.Path, e.describeGrant(now)
 	if next.Level > e.sent.Level && !c.options.ReserveRate(now, path.Local, estimateAddedRate(c.options.MeasureRates(path), next)) {
 		next.Level = e.sent.Level
 	}
 	if next.Level == wire.RepairNone {
 		next = wire.RepairGrant{}
 	}
-	if next.Level != e.sent.Level || next.Loss >= 2*e.sent.Loss && next.Loss > 0 {
+	switch {
+	case next.Level != e.sent.Level && (next.Evidence != wire.EvidenceWeak || now < e.congestionEndTime):
 		e.repeatCount, e.sendTime = changeRepeatCount, 0
+	case next.Level != e.sent.Level, next.Evidence > e.sent.Evidence, next.Loss > 2*e.sent.Loss:
+		e.repeatCount, e.sendTime = max(e.repeatCount, 1), 0
 	}
 	interval := renewalInterval
 	if e.repeatCount > 0 {

@@ -50,6 +50,7 @@ func (c *Controller) HandleGrant(now, arrivalTime mesh.Time, path mesh.Path, mes
 	}
 	held.RepairGrant, held.expiryTime = grant, arrivalTime.Add(grantLifetime)
 	c.applyGrant(now, held)
+	c.answerGrant(now, path, grant.Evidence)
 }
 
 // applyGrant passes the plan for the present conditions of held to the data plane.

@@ -20,6 +20,7 @@ const maxFlowsPerCopyReport = 8192
 // ForwarderCopies reads the copy counters of the built-in forwarder.
 type ForwarderCopies interface {
 	ReadTotalCopies() mesh.CopyCounters
+	ReadRepairCounters() mesh.RepairCounters
 	ReadFlowCopies(tuple flow.TupleKey) mesh.CopyCounters
 }
 
@@ -92,6 +93,7 @@ func (a *CopyAccounting) encodeStatus(g *gateway.Gateway) *pathmeshv1.Redundancy
 	if a.forwarder != nil {
 		// The forwarder counts every copy, so its zeros are measurements.
 		status.Copies = cmp.Or(encodeCopyCounters(a.forwarder.ReadTotalCopies()), &pathmeshv1.CopyCounters{})
+		status.Repair = encodeRepairStatus(g, a.forwarder.ReadRepairCounters())
 		for group := range g.Flows().PathGroups().Groups() {
 			if count := uint32(group.FlowCount() - group.CountMembers()); group.Paths.Second.IsActive() {
 				status.ActiveFlowCount += count

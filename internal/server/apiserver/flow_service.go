@@ -186,6 +186,7 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 	response := &pathmeshv1.ListFlowsResponse{}
 	var page []flow.Info
 	var copies []mesh.CopyCounters // by the index in page
+	var repairs []string           // likewise
 	var active *config.Config
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		active = g.Config()
@@ -199,6 +200,7 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 			cursor = g.Flows().Scan(cursor, func(entry *flow.Flow) bool {
 				if info := entry.Info(); filter.matches(&info) {
 					page, copies = append(page, info), append(copies, s.copies.readFlowCounters(&info))
+					repairs = append(repairs, describeRepair(g, &info))
 				}
 				return len(page) < pageSize
 			})
@@ -211,7 +213,7 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 	})
 	for index := range page {
 		message := encoder{active, s.localSite}.encodeFlow(&page[index])
-		message.Copies = encodeCopyCounters(copies[index])
+		message.Copies, message.Repair = encodeCopyCounters(copies[index]), repairs[index]
 		response.Flows = append(response.Flows, message)
 	}
 	return response, err

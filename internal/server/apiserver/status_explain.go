@@ -46,6 +46,7 @@ func (s *StatusService) ExplainFlow(
 				candidate.Standby = candidates[index].Path == standby
 			}
 			response.Flow.Copies = encodeCopyCounters(s.host.Copies.readFlowCounters(new(subject.liveFlow.Info())))
+			response.Flow.Repair = describeRepair(g, new(subject.liveFlow.Info()))
 		}
 		return nil
 	})
