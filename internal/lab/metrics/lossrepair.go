@@ -37,19 +37,19 @@ func (a *analysis) listRepairPeriods(flow *history.FlowLog) (periods []groundtru
 	return periods
 }
 
-// splitByRepair yields consecutive parts of interval, each with the repair that flow has on route. The repair of a direction
-// counts only while both directions take its path, and while that direction has no copies, which are judged by themselves.
+// splitByRepair yields consecutive parts of interval, each with the repair that flow has on the first paths of route.
+// The repair of a direction counts only while both directions take its path, because requests return on it.
 func (a *analysis) splitByRepair(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) iter.Seq2[history.Interval, *routeRepair] {
 	return func(yield func(history.Interval, *routeRepair) bool) {
 		for !interval.IsEmpty() {
 			part, repair := interval, routeRepair{}
 			for _, period := range flow.repairPeriods {
-				direction, copyPath := 0, route.ForwardCopy
+				direction := 0
 				if period.IsReturn {
-					direction, copyPath = 1, route.ReturnCopy
+					direction = 1
 				}
 				switch {
-				case period.Path != route.Forward || period.Path != route.Return || copyPath.Site != 0 || period.End <= part.Start:
+				case period.Path != route.Forward || period.Path != route.Return || period.End <= part.Start:
 				case period.Start > part.Start:
 					part.End = min(part.End, period.Start)
 				default:
@@ -80,21 +80,50 @@ func (a *analysis) describeRepair(flow *evaluatedFlow, period groundtruth.Repair
 }
 
 // traceCauses divides interval into the spans in which flow breaks sla on route for one cause, or for none.
-func (a *analysis) traceCauses(flow *evaluatedFlow, route groundtruth.Route, sla policy.SLA, interval history.Interval) []groundtruth.Span[Cause] {
-	if len(flow.repairPeriods) == 0 {
-		return groundtruth.Trace(a.Model, route, interval, func(quality underlay.Quality) Cause { return classifyQuality(sla, quality) })
+// Copies and repair are not combined: where the copies leave too much loss, the repair of the first path must meet the SLA by itself.
+func (a *analysis) traceCauses(flow *evaluatedFlow, route groundtruth.Route, sla policy.SLA, interval history.Interval) (spans []groundtruth.Span[Cause]) {
+	if len(flow.repairPeriods) > 0 && !route.HasCopies() {
+		return a.traceRepairedCauses(flow, route, sla, interval)
 	}
-	var spans []groundtruth.Span[Cause]
-	for part, repair := range a.splitByRepair(flow, route, interval) {
-		for _, span := range groundtruth.Trace(a.Model, route, part, func(quality underlay.Quality) Cause { return repair.classifyQuality(sla, quality) }) {
-			if last := len(spans) - 1; last >= 0 && spans[last].Class == span.Class {
-				spans[last].End = span.End
-			} else {
-				spans = append(spans, span)
+	unrepaired := groundtruth.Trace(a.Model, route, interval, func(quality underlay.Quality) Cause { return classifyQuality(sla, quality) })
+	if len(flow.repairPeriods) == 0 {
+		return unrepaired
+	}
+	for _, span := range unrepaired {
+		if span.Class != CauseLoss {
+			spans = appendSpan(spans, span)
+			continue
+		}
+		for _, part := range a.traceRepairedCauses(flow, route.WithoutCopies(), sla, span.Interval) {
+			if part.Class != causeNone {
+				part.Class = CauseLoss
 			}
+			spans = appendSpan(spans, part)
 		}
 	}
 	return spans
+}
+
+// traceRepairedCauses is traceCauses for a route without copies.
+func (a *analysis) traceRepairedCauses(
+	flow *evaluatedFlow, route groundtruth.Route, sla policy.SLA, interval history.Interval,
+) (spans []groundtruth.Span[Cause]) {
+	for part, repair := range a.splitByRepair(flow, route, interval) {
+		classify := func(quality underlay.Quality) Cause { return repair.classifyQuality(sla, quality) }
+		for _, span := range groundtruth.Trace(a.Model, route, part, classify) {
+			spans = appendSpan(spans, span)
+		}
+	}
+	return spans
+}
+
+// appendSpan appends next, which starts at the end of spans, or extends the last one.
+func appendSpan(spans []groundtruth.Span[Cause], next groundtruth.Span[Cause]) []groundtruth.Span[Cause] {
+	if last := len(spans) - 1; last >= 0 && spans[last].Class == next.Class {
+		spans[last].End = next.End
+		return spans
+	}
+	return append(spans, next)
 }
 
 // measureRepairVolume returns what repair sent and restored for flow on route during interval.
@@ -102,7 +131,7 @@ func (a *analysis) measureRepairVolume(flow *evaluatedFlow, route groundtruth.Ro
 	if len(flow.repairPeriods) == 0 {
 		return volume
 	}
-	hasCopies := route.HasCopies() // The repair beside a standby's copies is only load.
+	hasCopies := route.HasCopies() // The repair beside copies counts only as load.
 	route = route.WithoutCopies()
 	getDeliveries := func(quality underlay.Quality) [2]float64 {
 		return [2]float64{math.Round(quality.Forward.MeanDelivery * deliverySteps), math.Round(quality.Reverse.MeanDelivery * deliverySteps)}
