@@ -47,6 +47,7 @@ type testStream struct {
 	payloads                      [][]byte
 	sendTimes                     []mesh.Time
 	deliveries                    []delivery
+	repairPacketCount             int // parity packets and retransmissions
 	maxSenderSize, maxReceiveSize int
 }
 
@@ -72,6 +73,9 @@ func (s *testStream) loseOriginals(indexes ...int) {
 }
 
 func (s *testStream) transmit(payload []byte) {
+	if payload[0] == kindParity || payload[0] == kindRetransmission {
+		s.repairPacketCount++
+	}
 	if !s.isLost(payload) {
 		next := datagram{s.now.Add(testRoundTrip/2 + time.Duration(s.random.Int64N(int64(s.jitter)+1))), bytes.Clone(payload)}
 		index, _ := slices.BinarySearchFunc(s.inFlight, next.arrivalTime+1, func(d datagram, t mesh.Time) int { return cmp.Compare(d.arrivalTime, t) })

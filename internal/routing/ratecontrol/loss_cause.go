@@ -10,8 +10,10 @@ import (
 type LossCause struct {
 	// HasQueue means that the latest packets met a queue.
 	HasQueue bool
-	// IsPoliced means that the loss has fallen when the senders yielded, and IsRandom that it has not, or that their load cannot explain it.
-	IsPoliced, IsRandom bool
+	// IsPoliced means that the loss has fallen when the senders yielded.
+	IsPoliced bool
+	// RandomLoss is the loss that has not, from 0 to 1.
+	RandomLoss float64
 }
 
 // DescribeLoss returns the cause of the loss of the data packets that arrive on path.
@@ -21,11 +23,12 @@ func (c *Controller) DescribeLoss(now mesh.Time, path mesh.Path) LossCause {
 		return LossCause{}
 	}
 	d := &state.detector
-	cause := LossCause{HasQueue: d.queueDelay > onsetDelay+d.toleratedDelay, IsPoliced: now < d.episode.policerEndTime}
-	hasLineFault := c.options.HasLineFault != nil && c.options.HasLineFault(now, path.Local)
-	cause.IsRandom = !cause.IsPoliced && (d.toleratedLoss > 0 || hasLineFault)
-	// A thin path has too few packets for a verdict of its own.
-	isGroupCongested := slices.ContainsFunc(state.groups, func(group membership) bool { return group.inboundState == groupCongested })
-	cause.HasQueue = cause.HasQueue || isGroupCongested && !cause.IsRandom
+	cause := LossCause{HasQueue: d.queueDelay > onsetDelay+d.toleratedDelay, IsPoliced: now < d.episode.policerEndTime, RandomLoss: d.toleratedLoss}
+	// A thin path has too few packets for a verdict of its own. And a rejected queue has become the baseline, but may be a buffer that
+	// critical or foreign traffic keeps full.
+	isFullBuffer := func(r rejection) bool { return d.toleratedLoss > 0 && r.loss > 0 && r.queueDelay > onsetDelay }
+	cause.HasQueue = cause.HasQueue || isFullBuffer(d.rejected) || slices.ContainsFunc(state.groups, func(group membership) bool {
+		return group.inboundState == groupCongested && cause.RandomLoss == 0 || d.rejected.time == 0 && isFullBuffer(group.rejection)
+	})
 	return cause
 }

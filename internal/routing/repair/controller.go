@@ -22,9 +22,9 @@ import (
 const (
 	// minFeatureLevel is the lowest that a peer must support to be sent a grant.
 	minFeatureLevel config.FeatureLevel = 5
-	// A grant is renewed every renewalInterval, and lasts for grantLifetime, so heavy loss rarely lets it expire.
-	renewalInterval = time.Second
-	grantLifetime   = 4500 * time.Millisecond
+	// A grant lasts for grantLifetime. Under measured loss it is renewed every lossyRenewalInterval, because renewals are lost too.
+	grantLifetime                         = 3500 * time.Millisecond
+	renewalInterval, lossyRenewalInterval = 3 * time.Second, time.Second
 	// reviewInterval is how often the grants of paths without data are renewed, and those that have ended are deleted.
 	reviewInterval = 200 * time.Millisecond
 )

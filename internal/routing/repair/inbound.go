@@ -19,8 +19,8 @@ const (
 	// Repair continues for holdDuration after such loss, and for burstHoldDuration after an outage, because those are rarer.
 	holdDuration      = mesh.MaxMeasurementAge
 	burstHoldDuration = 30 * time.Second
-	// sharedHoldDuration applies to evidence that is renewed while it lasts.
-	sharedHoldDuration = 3 * time.Second
+	// weakHoldDuration applies to one lost packet, and to the loss of other paths. It ends before the first renewal.
+	weakHoldDuration = 2500 * time.Millisecond
 	// minBurstCount packets, and more than have arrived, are missing from the sample that ends an outage.
 	minBurstCount = 4
 	// The mean loss has the time constant lossMemory, or that of minMemoryCount packets if that is longer.
@@ -30,8 +30,14 @@ const (
 	priorPacketCount = 30
 	// queueEchoDuration is how long after a queue the packets that it has dropped may be counted.
 	queueEchoDuration = 500 * time.Millisecond
-	// congestionPause is for how long loss from congestion withdraws the grant.
-	congestionPause = 2 * time.Second
+	// Loss beyond randomLossMargin times the random loss may have a policer as its cause.
+	randomLossMargin = 1.5
+	// Congestion withdraws the grant for congestionPause, and for overflowPause if it may explain all of the loss.
+	congestionPause, overflowPause = time.Second, 5 * time.Second
+	// Beyond maxLoss no method meets an SLA, and the likeliest cause is an overload that rate control cannot relieve.
+	maxLoss = 0.45
+	// minKnownCount packets without a queue show a line's own loss.
+	minKnownCount = 150
 	// estimateInterval is how often a path without loss of its own looks at that of its risk groups.
 	estimateInterval = 250 * time.Millisecond
 	// A changed grant is sent changeRepeatCount times, repeatInterval apart, because it crosses the lossy path.
@@ -67,7 +73,8 @@ type episode struct {
 	groupLoss  float64 // the lower bound of the path's estimate
 
 	burstEndTime, queueEndTime, congestionEndTime mesh.Time
-	isRandom                                      bool // rate control has found that, and no policer since
+	// randomLoss is what rate control last found to be random. It outlasts the verdict, which is tested again every few minutes.
+	randomLoss float64
 
 	sent        wire.RepairGrant
 	sendTime    mesh.Time
@@ -98,7 +105,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample *mes
 	}
 	e.addSample(now, sample, c.options.DescribeLoss(now, path))
 	if isSuspect && now >= e.queueEndTime {
-		e.addEvidence(wire.EvidenceShared, now.Add(sharedHoldDuration))
+		e.addEvidence(wire.EvidenceShared, now.Add(weakHoldDuration))
 	}
 	if now < e.evidenceEndTimes[wire.EvidenceMeasured] && now >= e.congestionEndTime {
 		c.suspectUplink(now, path.Local)
@@ -119,7 +126,7 @@ func (c *Controller) startEpisode(now mesh.Time, path mesh.Path) *episode {
 // suspectUplink takes the loss of one path as that of its local uplink. At a hub it is far likelier that of the remote one.
 func (c *Controller) suspectUplink(now mesh.Time, uplink mesh.UplinkIndex) {
 	if !c.options.Config.MayHaveManyPeers(c.options.Probes.Site().ID) {
-		c.suspicionEndTimes[uplink] = now.Add(sharedHoldDuration)
+		c.suspicionEndTimes[uplink] = now.Add(grantLifetime)
 	}
 }
 
@@ -135,8 +142,9 @@ func (c *Controller) answerGrant(now mesh.Time, path mesh.Path, evidence wire.Re
 	if e == nil {
 		e = c.startEpisode(now, path)
 	}
-	if e != nil && now >= e.queueEndTime {
-		e.addEvidence(wire.EvidenceWeak, now.Add(sharedHoldDuration))
+	if e != nil {
+		e.applyCause(now, c.options.DescribeLoss(now, path))
+		e.addEvidence(wire.EvidenceWeak, now.Add(grantLifetime))
 		c.sendGrant(now, e)
 	}
 }
@@ -145,8 +153,9 @@ func (c *Controller) answerGrant(now mesh.Time, path mesh.Path, evidence wire.Re
 func (c *Controller) reviewEpisodes(now mesh.Time) {
 	c.episodes = slices.DeleteFunc(c.episodes, func(e *episode) bool {
 		if !e.monitor.IsRemoved() {
+			e.applyCause(now, c.options.DescribeLoss(now, e.monitor.Path))
 			c.sendGrant(now, e)
-			if e.repeatCount > 0 || now < max(e.startTime.Add(lossMemory), slices.Max(e.evidenceEndTimes[:]), e.congestionEndTime) {
+			if e.sent.Level != wire.RepairNone || e.repeatCount > 0 || now < max(e.startTime.Add(lossMemory), slices.Max(e.evidenceEndTimes[:])) || e.awaitsCongestionEnd(now) {
 				return false
 			}
 		}
@@ -155,37 +164,70 @@ func (c *Controller) reviewEpisodes(now mesh.Time) {
 	})
 }
 
+// awaitsCongestionEnd keeps the memory of congestion for as long as the path has flows.
+func (e *episode) awaitsCongestionEnd(now mesh.Time) bool {
+	return now < e.congestionEndTime && e.monitor.CarriesFlows()
+}
+
 func (e *episode) addEvidence(evidence wire.RepairEvidence, endTime mesh.Time) {
 	e.evidenceEndTimes[evidence] = max(e.evidenceEndTimes[evidence], endTime)
 }
 
-func (e *episode) addSample(now mesh.Time, sample *mesh.DataSample, cause ratecontrol.LossCause) {
-	e.isRandom = cause.IsRandom || e.isRandom && !cause.IsPoliced
+// applyCause takes what rate control now knows of the path.
+func (e *episode) applyCause(now mesh.Time, cause ratecontrol.LossCause) {
+	if cause.RandomLoss > 0 {
+		e.randomLoss = min(cause.RandomLoss, max(e.quiet.getBound(2), e.groupLoss))
+	}
 	if cause.HasQueue {
 		e.queueEndTime = now.Add(queueEchoDuration)
 	}
-	lostCount, isQueued := sample.LostCount, now < e.queueEndTime
-	if isQueued {
-		e.queued.addSample(sample, lostCount)
-	} else {
-		if lostCount >= minBurstCount && lostCount > sample.ReceivedCount {
-			e.burstEndTime, lostCount = now.Add(burstHoldDuration), 0
-			e.addEvidence(wire.EvidenceMeasured, e.burstEndTime)
-		}
-		e.queued = lossCount{}
-		e.quiet.addSample(sample, lostCount)
-		e.onsetCount.addSample(sample, lostCount)
-		if lostCount > 0 && e.onsetCount.getBound(-0.5) >= onsetLoss {
-			e.addEvidence(wire.EvidenceMeasured, now.Add(holdDuration))
-		} else if lostCount > 0 && e.onsetCount.getBound(0) >= onsetLoss {
-			e.addEvidence(wire.EvidenceWeak, now.Add(holdDuration))
-		}
+	if cause.IsPoliced {
+		e.randomLoss = 0
 	}
-	// A queue that adds no loss may stand on a lossy line whenever a transfer fills it.
-	if cause.IsPoliced || isQueued && e.queued.getBound(-1) > e.quiet.getBound(1) {
-		e.congestionEndTime = now.Add(congestionPause)
+	if cause.IsPoliced || cause.HasQueue && !e.isLossKnown() || max(cause.RandomLoss, e.groupLoss, e.quiet.getBound(-1)) > maxLoss {
+		e.pauseGrant(now, congestionPause)
 	}
-	if isQueued && sample.LostCount > 0 && e.sent.Level != wire.RepairNone && now >= e.congestionEndTime {
+}
+
+func (e *episode) pauseGrant(now mesh.Time, duration time.Duration) {
+	e.congestionEndTime = max(e.congestionEndTime, now.Add(duration))
+}
+
+// isLossKnown reports whether the path has shown that it loses packets without a queue.
+func (e *episode) isLossKnown() bool {
+	return e.quiet.expectedCount >= minKnownCount && e.quiet.getBound(-0.5) >= onsetLoss
+}
+
+func (e *episode) addSample(now mesh.Time, sample *mesh.DataSample, cause ratecontrol.LossCause) {
+	if e.applyCause(now, cause); now < e.queueEndTime {
+		e.addQueuedSample(now, sample)
+		return
+	}
+	lostCount := sample.LostCount
+	if lostCount >= minBurstCount && lostCount > sample.ReceivedCount {
+		e.burstEndTime, lostCount = now.Add(burstHoldDuration), 0
+		e.addEvidence(wire.EvidenceMeasured, e.burstEndTime)
+	}
+	e.queued = lossCount{}
+	e.quiet.addSample(sample, lostCount)
+	e.onsetCount.addSample(sample, lostCount)
+	if lostCount > 0 && e.onsetCount.getBound(-0.5) >= onsetLoss {
+		e.addEvidence(wire.EvidenceMeasured, now.Add(holdDuration))
+	} else if lostCount > 0 && e.onsetCount.getBound(0) >= onsetLoss {
+		e.addEvidence(wire.EvidenceWeak, now.Add(weakHoldDuration))
+	}
+}
+
+// addQueuedSample lets repair continue while a transfer fills a lossy line, for as long as the queue adds no loss.
+func (e *episode) addQueuedSample(now mesh.Time, sample *mesh.DataSample) {
+	switch e.queued.addSample(sample, sample.LostCount); {
+	case sample.LostCount <= 0:
+	case !e.isLossKnown(): // A thin path shows its queue late, so the earlier losses were probably the queue's too.
+		e.quiet, e.randomLoss = lossCount{}, 0
+		e.pauseGrant(now, overflowPause)
+	case e.queued.getBound(-1) > e.quiet.getBound(1):
+		e.pauseGrant(now, congestionPause)
+	case now >= e.congestionEndTime:
 		e.addEvidence(wire.EvidenceWeak, now.Add(holdDuration))
 	}
 }
@@ -195,18 +237,21 @@ func (e *episode) describeGrant(now mesh.Time) wire.RepairGrant {
 	if now < e.congestionEndTime || now >= slices.Max(e.evidenceEndTimes[:]) {
 		return wire.RepairGrant{}
 	}
-	grant := wire.RepairGrant{Level: wire.RepairLight, IsBursty: now < e.burstEndTime, Loss: e.quiet.getBound(0)}
+	grant := wire.RepairGrant{Level: wire.RepairLight, IsBursty: now < e.burstEndTime, Loss: e.quiet.getBound(-1)}
 	for evidence, endTime := range e.evidenceEndTimes {
 		if now < endTime {
 			grant.Evidence = wire.RepairEvidence(evidence)
 		}
 	}
+	if grant.Evidence == wire.EvidenceMeasured {
+		grant.Loss = e.quiet.getBound(0)
+	}
 	// The estimate has the loss of the worse direction, so it applies only as far as this one's own packets allow.
 	grant.Loss = roundUpLoss(max(grant.Loss, min(e.groupLoss, e.quiet.getBound(1))))
-	switch {
-	case e.isRandom && now < e.queueEndTime:
+	switch isRandom := e.randomLoss > 0 && e.quiet.getBound(-1) <= randomLossMargin*e.randomLoss; {
+	case isRandom && now < e.queueEndTime:
 		grant.Level = wire.RepairRetransmission
-	case e.isRandom:
+	case isRandom:
 		grant.Level = wire.RepairFull
 	}
 	return grant
@@ -215,28 +260,33 @@ func (e *episode) describeGrant(now mesh.Time) wire.RepairGrant {
 // sendGrant sends the grant of e if it differs from the previous one or renews it. A higher level needs room on the local uplink.
 func (c *Controller) sendGrant(now mesh.Time, e *episode) {
 	path, next := e.monitor.Path, e.describeGrant(now)
+	if now.Sub(e.sendTime) >= grantLifetime {
+		e.sent = wire.RepairGrant{}
+	}
 	if next.Level > e.sent.Level && !c.options.ReserveRate(now, path.Local, estimateAddedRate(c.options.MeasureRates(path), next)) {
 		next.Level = e.sent.Level
 	}
-	if next.Level == wire.RepairNone {
-		next = wire.RepairGrant{}
-	}
-	switch {
-	case next.Level != e.sent.Level && (next.Evidence != wire.EvidenceWeak || now < e.congestionEndTime):
-		e.repeatCount, e.sendTime = changeRepeatCount, 0
+	switch isCongested := now < e.congestionEndTime; {
+	case next.Level == wire.RepairNone && !isCongested: // The previous grant expires by itself.
+		e.repeatCount = 0
+		return
+	case next.Level != e.sent.Level && isCongested, next.Evidence == wire.EvidenceMeasured && e.sent.Evidence != wire.EvidenceMeasured:
+		e.repeatCount = changeRepeatCount
 	case next.Level != e.sent.Level, next.Evidence > e.sent.Evidence, next.Loss > 2*e.sent.Loss:
-		e.repeatCount, e.sendTime = max(e.repeatCount, 1), 0
-	}
-	interval := renewalInterval
-	if e.repeatCount > 0 {
-		interval = repeatInterval
-	}
-	if e.repeatCount == 0 && next.Level == wire.RepairNone || e.sendTime != 0 && now.Sub(e.sendTime) < interval {
+	case e.repeatCount > 0 && now.Sub(e.sendTime) >= repeatInterval:
+	case next.Level == wire.RepairNone, now.Sub(e.sendTime) < selectRenewalInterval(next):
 		return
 	}
 	e.sent, e.sendTime, e.repeatCount = next, now, max(e.repeatCount-1, 0)
 	c.buffer = next.Append(c.buffer[:0])
 	c.options.Peers.Send(now, path, mesh.Routine, c.buffer)
+}
+
+func selectRenewalInterval(grant wire.RepairGrant) time.Duration {
+	if grant.Loss >= 2*onsetLoss {
+		return lossyRenewalInterval
+	}
+	return renewalInterval
 }
 
 // estimateAddedRate returns about the rate of the repair that grant admits for flows with rates. Few flows need parity.

@@ -16,6 +16,9 @@ const (
 	defaultTargetLoss = 0.001
 	// The bounds of mesh.RepairMethod.MaxWait. A call's next packet arrives within the longest of a flow with a jitter limit, and needs no marker.
 	minWait, maxParityWait, maxJitterWait, maxMarkerWait = 2 * time.Millisecond, 40 * time.Millisecond, 30 * time.Millisecond, 150 * time.Millisecond
+	// minIdleWait is the shortest wait whose markers are worth their bytes on a path that is only suspect. It exceeds a call's packet interval.
+	minIdleWait = 25 * time.Millisecond
+	heavyLoss   = 0.04
 	// maxCost is the highest number of repair packets for each original.
 	maxCost = 2
 )
@@ -81,11 +84,16 @@ func selectMethod(flowPolicy *policy.Policy, c conditions) (selected mesh.Repair
 // listMethods yields the methods that c permits for flowPolicy, roughly the cheapest first. slack is the delay that its SLA has room for.
 func listMethods(flowPolicy *policy.Policy, c conditions, slack time.Duration) func(yield func(mesh.RepairMethod) bool) {
 	hasJitterLimit := flowPolicy.SLA.Jitter != policy.NoDurationLimit
-	base := mesh.RepairMethod{KeepsOrder: !hasJitterLimit, MaxWait: min((slack-c.roundTrip)/(mesh.RepairMarkerCount+1), maxMarkerWait)}
+	// Markers cost more than the retransmissions do, so the first waits as long as it can. Heavy loss and outages need room for the others.
+	waitShare := 0.6
+	if c.loss > heavyLoss || c.isBursty {
+		waitShare = 1.0 / (mesh.RepairMarkerCount + 1)
+	}
+	base := mesh.RepairMethod{KeepsOrder: !hasJitterLimit, MaxWait: min(time.Duration(waitShare*float64(slack-c.roundTrip-c.jitter)), maxMarkerWait)}
 	if hasJitterLimit {
 		base.MaxWait = min(base.MaxWait, maxJitterWait)
 	}
-	if base.MaxWait >= minWait {
+	if base.MaxWait >= minWait && (base.MaxWait >= minIdleWait || c.loss >= onsetLoss || c.isBursty) {
 		base.MaxDelay = slack
 	}
 	// A transaction of the highest priority waits for each of its few packets, so even a retransmission within its limit is felt.

@@ -15,7 +15,7 @@ import (
 const (
 	// maxLightRate is the rate of one priority on one path up to which wire.RepairLight covers it. TCP would answer
 	// the repair of a policer's loss with a higher rate, so a faster class must wait for the verdict of rate control.
-	maxLightRate = units.Mbit
+	maxLightRate = 2 * units.Mbit
 	// maxGrantAge is the longest wait in a socket buffer after which a grant still describes the present.
 	maxGrantAge = 500 * time.Millisecond
 	// maxCachedPlanCount bounds the plans that paths with equal conditions share.
