@@ -24,6 +24,8 @@ const (
 	unmeasuredRoundTrip = 300 * time.Millisecond
 	// maxRetryInterval applies to a neighbor that is gone. Its hello ends the wait.
 	maxRetryInterval = 30 * time.Second
+	// maxLiveRetryInterval applies to one that still answers probes, as behind a lossy trunk. It sees no outage, and so sends no hello.
+	maxLiveRetryInterval = time.Second
 	// minOutageDuration exceeds the exchange of hellos, so that those which start a link do not abandon its first transfer.
 	minOutageDuration = time.Second
 	// After maxReorderTime, a lower serial number is that of a new process whose restart the transport has not seen.
@@ -382,7 +384,11 @@ func (s *Speaker) transmit(now mesh.Time, site mesh.SiteID, timer *retryTimer, d
 		network.SendToSite(now, site, mesh.Urgent, data)
 	}
 	s.counters.SentBytes += uint64(len(data))
-	*timer = retryTimer{now.Add(computeTimeout(roundTrip, timer.attempt)), timer.attempt + 1}
+	timeout := computeTimeout(roundTrip, timer.attempt)
+	if isLive {
+		timeout = min(timeout, max(maxLiveRetryInterval, computeTimeout(roundTrip, 0)))
+	}
+	*timer = retryTimer{now.Add(timeout), timer.attempt + 1}
 }
 
 // computeTimeout doubles at every second attempt, because the first ones mostly meet random loss or one failed path.
