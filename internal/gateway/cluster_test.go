@@ -259,3 +259,24 @@ func TestMemberThatAnswersKeepsItsStandby(t *testing.T) {
 		t.Error("the flow had no standby, expected the member's other uplink")
 	}
 }
+
+// Only the silent member knows that it holds the flow, and the service's other site is nearer.
+func TestReopenedFlowStaysAtTheClusterOfItsSilentMember(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t)
+	f.applyEdit("update service service-1 sites=site-7")
+	tuple := newSourceTuple("172.16.0.2:80")
+	id := f.openLeasedTuple(f.source, tuple, "default", idleLease)
+	f.RunFor(3 * time.Second)
+	f.applyEdit("update service service-1 sites=site-7,site-2")
+	for _, member := range clusterMembers {
+		f.Nodes[member-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay(20 * time.Millisecond), addDelay(20 * time.Millisecond)}
+	}
+	failUplinks(f.getMember(id), mpls, isp, lte)
+	f.source.Reboot(t)
+	id = f.openLeasedTuple(f.source, tuple, "default", idleLease)
+	f.waitUntil(5*time.Second, "a decision", func() bool { return f.decisions[id].Path.Site != 0 })
+	if site := f.decisions[id].Path.Site; !slices.Contains(clusterMembers, site) {
+		t.Errorf("the flow is at gateway %d, expected one of %v", site, clusterMembers)
+	}
+}

@@ -26,7 +26,8 @@ func buildStandbyPeriods(h *history.History) map[history.FlowID][]StandbyPeriod 
 			if isCopying[id] {
 				periods[id][len(periods[id])-1].End = change.Time
 			}
-			if isCopying[id] = change.Path != (mesh.Path{}); !isCopying[id] {
+			// A flow's client is at one gateway of its site, so copies to another member only load the links.
+			if isCopying[id] = change.Path != (mesh.Path{}) && (site == id.Source || change.Path.Site == id.Source); !isCopying[id] {
 				continue
 			}
 			period := StandbyPeriod{

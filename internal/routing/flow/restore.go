@@ -64,9 +64,26 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	if mustWait {
 		return true
 	}
+	needsNewDecision := t.assumeSilentMember(now, flow, sites, decision.Path.Site)
 	t.groups.EndQuery(now, key)
 	flow.pending.mayBeHeld = len(sites) > 0 || flow.pending.key.holder != nil
-	return flow.pending.isQuerying
+	return flow.pending.isQuerying || needsNewDecision
+}
+
+// assumeSilentMember keeps a flow without a holder at the cluster of one of silentSites, if another member is live.
+// That gateway may hold the flow, and its site is still reachable, so another site would reset the connection for no reason.
+// Among several such clusters, that of the selector's chosen gateway is the likeliest.
+func (t *Table) assumeSilentMember(now mesh.Time, flow *Flow, silentSites []mesh.SiteID, chosen mesh.SiteID) (isAssumed bool) {
+	index := slices.IndexFunc(silentSites, func(site mesh.SiteID) bool {
+		return slices.ContainsFunc(t.config.ListGateways(site), func(member mesh.SiteID) bool { return member != site && t.isSiteLive(now, member) })
+	})
+	isChosen := func(site mesh.SiteID) bool { return t.config.IsSameSite(site, chosen) }
+	if index < 0 || slices.ContainsFunc(silentSites, isChosen) || flow.pending.key.class.FormerSite != 0 {
+		return false
+	}
+	flow.pending.key.class.FormerSite = silentSites[index]
+	t.pending.addFlow(flow)
+	return true
 }
 
 // awaitsSite reports whether flow waits for the answer of site: while that has a live path

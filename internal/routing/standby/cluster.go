@@ -2,7 +2,6 @@ package standby
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -28,9 +27,11 @@ type memberStandbys struct {
 
 // reviewMembers sets e.memberTunnels. It considers only the members that this shard probes.
 func (c *Controller) reviewMembers(now mesh.Time, e *episode) {
-	probes, peer, previous := c.options.Probes, e.monitor.Peer, e.memberTunnels
+	probes, peer := c.options.Probes, e.monitor.Peer
 	e.memberTunnels = [mesh.PriorityCount]mesh.Path{}
-	if peer.Site.ClusterID() == 0 || e.rates == (Rates{}) || peer.LastRoundTripTime() >= e.startTime {
+	hasAnswered := func(monitor *probe.Monitor) bool { return monitor.LastRoundTripTime() >= e.startTime }
+	hasChosen := !e.isChooser && e.choice.Standbys != [mesh.PriorityCount]mesh.Path{}
+	if peer.Site.ClusterID() == 0 || e.rates == (Rates{}) || hasChosen || slices.ContainsFunc(peer.Monitors(), hasAnswered) {
 		return
 	}
 	var answered []*probe.Monitor
@@ -42,7 +43,7 @@ func (c *Controller) reviewMembers(now mesh.Time, e *episode) {
 			if !e.hasTestedMembers {
 				probes.Test(now, monitor)
 			}
-			if monitor.LastRoundTripTime() >= e.startTime && hasRecentRoundTrip(now, monitor) &&
+			if hasAnswered(monitor) && hasRecentRoundTrip(now, monitor) &&
 				!probes.IsDrained(monitor) && probes.GetCopyState(monitor) != mesh.CopiesRefused {
 				answered = append(answered, monitor)
 			}
@@ -51,20 +52,35 @@ func (c *Controller) reviewMembers(now mesh.Time, e *episode) {
 	if e.hasTestedMembers = true; now.Sub(e.startTime) < e.monitor.RoundTrip()+memberAnswerMargin {
 		return
 	}
-	// The peers of the silent member divide its load, and each keeps the tunnel that it has.
+	// The peers of the silent member divide its load.
 	slices.SortStableFunc(answered, func(a, b *probe.Monitor) int {
 		return cmp.Compare(config.HashMember(c.options.Site, a.Path.Site), config.HashMember(c.options.Site, b.Path.Site))
 	})
+	uses := cmp.Or(c.memberUses[e.monitor.Path], new([mesh.PriorityCount]use))
 	for priority, rate := range e.rates {
-		maxPolicyCount := 0
-		for _, monitor := range answered {
-			policyCount := len(c.policies.list(c.options.Config, priority, monitor.Attributes))
-			if monitor.Path == previous[priority] {
-				policyCount = math.MaxInt
-			}
-			if rate > 0 && policyCount > maxPolicyCount {
-				e.memberTunnels[priority], maxPolicyCount = monitor.Path, policyCount
-			}
+		if rate > 0 {
+			e.memberTunnels[priority] = c.chooseMemberTunnel(now, priority, answered, uses[priority])
+		}
+		if tunnel := e.memberTunnels[priority]; tunnel.Site != 0 {
+			uses[priority], c.memberUses[e.monitor.Path] = use{tunnel, now}, uses
 		}
 	}
+}
+
+// chooseMemberTunnel returns the first of answered that the most policies of priority permit, or the zero Path.
+// previous is the last such standby of those flows, which only its failure lets another replace within the dwell time (P5).
+func (c *Controller) chooseMemberTunnel(now mesh.Time, priority int, answered []*probe.Monitor, previous use) (chosen mesh.Path) {
+	isBound := false
+	if previous.isBinding(now) {
+		monitor := c.options.Probes.MonitorPath(previous.tunnel)
+		isBound = monitor != nil && monitor.State() < probe.StateDown
+	}
+	maxPolicyCount := 0
+	for _, monitor := range answered {
+		policyCount := len(c.policies.list(c.options.Config, priority, monitor.Attributes))
+		if policyCount > maxPolicyCount && (!isBound || monitor.Path == previous.tunnel) {
+			chosen, maxPolicyCount = monitor.Path, policyCount
+		}
+	}
+	return chosen
 }

@@ -55,6 +55,7 @@ type Controller struct {
 	copyRates      [mesh.MaxUplinks]units.Rate
 	// uses holds the standbys that a chooser has used within the dwell time (P5).
 	uses       map[mesh.Path]*[mesh.PriorityCount]use
+	memberUses map[mesh.Path]*[mesh.PriorityCount]use // likewise, for those at another member of a cluster
 	receipts   map[mesh.Path]receipt
 	expiryTime mesh.Time // when expired uses and receipts are next deleted
 	policies   policyIndex
@@ -84,7 +85,7 @@ type episode struct {
 func New(options Options) *Controller {
 	return &Controller{
 		options: options, episodesByPath: map[mesh.Path]*episode{}, uses: map[mesh.Path]*[mesh.PriorityCount]use{}, policies: policyIndex{},
-		receipts: map[mesh.Path]receipt{},
+		receipts: map[mesh.Path]receipt{}, memberUses: map[mesh.Path]*[mesh.PriorityCount]use{},
 	}
 }
 
@@ -160,9 +161,11 @@ func (c *Controller) deleteEndedEpisodes(now mesh.Time) {
 func (c *Controller) Tick(now mesh.Time) {
 	if now >= c.expiryTime {
 		c.expiryTime = now.Add(mesh.MinDwellTime)
-		maps.DeleteFunc(c.uses, func(_ mesh.Path, uses *[mesh.PriorityCount]use) bool {
+		hasExpired := func(_ mesh.Path, uses *[mesh.PriorityCount]use) bool {
 			return !slices.ContainsFunc(uses[:], func(u use) bool { return u.isBinding(now) })
-		})
+		}
+		maps.DeleteFunc(c.uses, hasExpired)
+		maps.DeleteFunc(c.memberUses, hasExpired)
 		maps.DeleteFunc(c.receipts, func(_ mesh.Path, r receipt) bool { return !r.isCurrent(now) })
 	}
 	if len(c.episodes) == 0 {

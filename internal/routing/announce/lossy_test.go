@@ -1,0 +1,46 @@
+package announce_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// maxProbeSize separates the probes from an update with 70 routes.
+const maxProbeSize = 400
+
+// lossySender drops the datagrams above maxProbeSize to the second branch while *isLossy.
+type lossySender struct {
+	mesh.DatagramSender
+	isLossy *bool
+}
+
+func (s lossySender) SendDatagram(datagram mesh.Datagram) {
+	if !*s.isLossy || len(datagram.Payload) <= maxProbeSize || datagram.Remote.Addr().As4()[3] != byte(firstBranch+1) {
+		s.DatagramSender.SendDatagram(datagram)
+	}
+}
+
+// The relays' probes arrive throughout, so a branch sees no outage and sends no hello.
+func TestUpdateArrivesSoonAfterALongLossOfUpdates(t *testing.T) {
+	t.Parallel()
+	isLossy := false
+	f := newFixture(t, newInventory(8), func(options *gateway.Options) {
+		if options.Site == 1 || options.Site == 2 {
+			options.Sender = lossySender{options.Sender, &isLossy}
+		}
+	})
+	f.announce(firstBranch, newRoutes(0, 1))
+	f.waitForConvergence(time.Second)
+	for round := range 3 { // The losses end in different phases of a backoff.
+		isLossy = true
+		f.announce(firstBranch, newRoutes(0, 70*(round+1)))
+		if f.RunFor(time.Duration(30+7*round) * time.Second); f.hasAnnouncedRoutes(f.getNode(firstBranch + 1)) {
+			t.Fatal("the other branch has the routes, expected their updates to be lost")
+		}
+		isLossy = false
+		f.waitForConvergence(1500 * time.Millisecond)
+	}
+}
