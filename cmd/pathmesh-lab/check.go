@@ -16,7 +16,10 @@ func newCheckCommand() *cobra.Command {
 
 The exit code is 0 only if the run was valid and conclusive, and no promise was violated.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+	}
+	profiles := addProfileFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return profiles.runProfiled(func() error {
 			result, err := report.Regenerate(arguments[0])
 			if err != nil {
 				return err
@@ -25,7 +28,7 @@ The exit code is 0 only if the run was valid and conclusive, and no promise was 
 				return err
 			}
 			return checkReport(command, result)
-		},
+		})
 	}
 	addLateHostsFlag(command)
 	return command
