@@ -30,6 +30,8 @@ const (
 
 	// largeClusterGCPercent makes collections rare, because their workers compete with the shards.
 	largeClusterGCPercent = 400
+	// judgingGCPercent applies after the run, when the history of millions of flows can take a third of the memory.
+	judgingGCPercent = 60
 )
 
 // cpuLayout divides the CPUs of an oversubscribed host. A late packet or a late hub looks like a fault on
@@ -58,8 +60,7 @@ func (c *Cluster) exceedsCores(siteCount, coreCount int) bool {
 	return len(c.scenario.Topology.Sites) > smallClusterSize && siteCount > maxBurstSitesPerCore*coreCount
 }
 
-// isOversubscribed is false for a host with one core among others. Its gateways would get no time at a low priority,
-// and the lab records only its own lateness.
+// isOversubscribed is false for a host with one core among others. Its gateways would get no time at the lowest priorities.
 func (c *Cluster) isOversubscribed() bool {
 	coreCount := runtime.GOMAXPROCS(0)
 	return c.exceedsCores(len(c.sites), coreCount) && (coreCount > 1 || c.group.HostCount() == 1)
@@ -92,9 +93,7 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	for sharding.HubCount < len(sites) && sites[sharding.HubCount].Named {
 		sharding.HubCount++
 	}
-	if os.Getenv("GOGC") == "" && len(sites) > smallClusterSize {
-		debug.SetGCPercent(largeClusterGCPercent)
-	}
+	c.setGCPercent(largeClusterGCPercent)
 	cpus, err := affinity.ListAllowedCPUs()
 	hasQuota, hub := coreCount < len(cpus), c.findOnlyHub()
 	switch {
@@ -111,6 +110,12 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	return sharding, nil
 }
 
+func (c *Cluster) setGCPercent(percent int) {
+	if os.Getenv("GOGC") == "" && len(c.scenario.Topology.Sites) > smallClusterSize {
+		debug.SetGCPercent(percent)
+	}
+}
+
 // scheduleGateway sets the CPUs and the priority of the site's process.
 func (s *site) scheduleGateway() {
 	c, coreCount := s.cluster, runtime.GOMAXPROCS(0)
@@ -122,7 +127,7 @@ func (s *site) scheduleGateway() {
 	switch {
 	case c.isOversubscribed() && !isHub:
 		s.gateway.Nice, s.gateway.HasOneProcessor = computeBranchNice(len(s.spec.Peers)), true
-	case len(c.scenario.Topology.Sites) <= smallClusterSize && c.group.HostCount() == 1:
+	case c.group.HostCount() > 1 && coreCount == 1 || len(c.scenario.Topology.Sites) <= smallClusterSize && c.group.HostCount() == 1:
 		s.gateway.Nice = computeSharedCoreNice(len(c.sites), coreCount)
 	}
 }
