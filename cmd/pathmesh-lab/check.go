@@ -1,6 +1,9 @@
 package main
 
 import (
+	"log"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/lab/report"
@@ -20,7 +23,7 @@ The exit code is 0 only if the run was valid and conclusive, and no promise was 
 	profiles := addProfileFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return profiles.runProfiled(func() error {
-			result, err := report.Regenerate(arguments[0])
+			result, err := newProgress(command).Regenerate(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -32,6 +35,17 @@ The exit code is 0 only if the run was valid and conclusive, and no promise was 
 	}
 	addLateHostsFlag(command)
 	return command
+}
+
+// newProgress logs the steps of a judgment that takes longer than a user would wait without a word.
+func newProgress(command *cobra.Command) report.Progress {
+	const quietTime = 2 * time.Second
+	startTime, logger := time.Now(), log.New(command.ErrOrStderr(), "", log.Ltime|log.LUTC)
+	return func(format string, arguments ...any) {
+		if time.Since(startTime) > quietTime {
+			logger.Printf(format, arguments...)
+		}
+	}
 }
 
 func addLateHostsFlag(command *cobra.Command) {

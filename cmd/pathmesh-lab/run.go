@@ -96,7 +96,7 @@ func playAndReport(command *cobra.Command, outputDirectory string, play func() (
 	if err != nil || record == nil {
 		return err
 	}
-	result, err := report.Generate(record, outputDirectory)
+	result, err := newProgress(command).Generate(record, outputDirectory)
 	if err != nil {
 		return err
 	}

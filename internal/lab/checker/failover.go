@@ -50,7 +50,7 @@ func (c *checker) checkTenure(flow *flowLog, path mesh.Path, tenure history.Inte
 		return
 	}
 	route := groundtruth.NewSymmetricRoute(flow.Source, path)
-	for _, span := range groundtruth.Trace(c.model, route, tenure, deliversNothing) {
+	for _, span := range groundtruth.TraceDelivery(c.model, route, tenure, deliversNothing) {
 		if !span.Class {
 			continue
 		}

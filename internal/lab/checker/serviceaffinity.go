@@ -30,6 +30,9 @@ func (c *checker) checkServiceAffinity(flow *flowLog) {
 		// As for P5, a move may follow its cause by up to failureLookback.
 		window := c.getEffectWindow(flow, change.SiteFlowEvent)
 		lookback := history.Interval{Start: window.Start - delay - failureLookback, End: window.End}
+		if c.lackedPathsFor(flow.Source, change.From.Site, history.Interval{Start: lookback.Start, End: window.End - 1}, delay) {
+			continue
+		}
 		if outage := measureLongestOutage(c.listOutages(flow, change.From.Site, lookback), window); outage < delay {
 			c.addFlowViolation(&c.ServiceAffinity, change.Time, flow.Source, flow, fmt.Sprintf(
 				"%s from [%s] to [%s] with reason %v, but its site had been unreachable for at most %v, expected %v",
@@ -37,6 +40,24 @@ func (c *checker) checkServiceAffinity(flow *flowLog) {
 				change.Reason, outage, delay))
 		}
 	}
+}
+
+// lackedPathsFor reports whether, for duration within interval, source had no path at all to the site that has the gateway id.
+// That implies such an outage, and costs far less than to trace every path.
+func (c *checker) lackedPathsFor(source, id mesh.SiteID, interval history.Interval, duration time.Duration) bool {
+	outageStart := interval.Start
+	for part := range c.model.SplitByEpoch(interval) {
+		for _, member := range c.model.Topology.ListGateways(id) {
+			for range c.model.GetUnloadedSnapshot(part.Start).Paths(source, member, nil) {
+				outageStart = part.End
+				break
+			}
+		}
+		if part.End-outageStart >= max(duration, 1) {
+			return true
+		}
+	}
+	return false
 }
 
 // listOutages returns, in order, the maximal parts of interval in which no permitted path of flow to site delivered.

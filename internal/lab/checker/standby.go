@@ -98,7 +98,7 @@ func (c *checker) mayHaveBeenDown(source mesh.SiteID, standby mesh.Path, replace
 		}
 	}
 	route := groundtruth.NewSymmetricRoute(source, standby)
-	if slices.ContainsFunc(groundtruth.Trace(c.model, route, interval, isFailed), func(span groundtruth.Span[bool]) bool { return span.Class }) {
+	if slices.ContainsFunc(groundtruth.TraceDelivery(c.model, route, interval, isFailed), func(span groundtruth.Span[bool]) bool { return span.Class }) {
 		return true
 	}
 	minLatency := scenario.Forever

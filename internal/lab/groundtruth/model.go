@@ -28,16 +28,16 @@ type Model struct {
 	// HealthyNetwork has no fault and empty queues.
 	HealthyNetwork *underlay.Network
 
-	networks       timeline[*underlay.Network] // with faults, without link states
-	links          []linkTimeline              // by link ID
-	expeditedLinks []linkTimeline              // of the links with a priority queue; nil if there are none
-	processes      []timeline[history.ProcessState]
-	policies       map[string]timeline[*policy.Policy]
-	deliveries     [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
-	rebinds        map[scenario.UplinkID][]time.Duration // ascending
-	lostDisks      map[mesh.SiteID][]history.Interval    // see buildLostDisks
-	epochs         timeline[Epoch]                       // see SplitByEpoch
-	pathEpochs     timeline[Epoch]                       // see GetPathEpoch
+	networks timeline[*underlay.Network] // with faults, without link states
+	linkTimelines
+	lossTimelines linkTimelines // without queue delays; see TraceDelivery
+	processes     []timeline[history.ProcessState]
+	policies      map[string]timeline[*policy.Policy]
+	deliveries    [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
+	rebinds       map[scenario.UplinkID][]time.Duration // ascending
+	lostDisks     map[mesh.SiteID][]history.Interval    // see buildLostDisks
+	epochs        timeline[Epoch]                       // see SplitByEpoch
+	pathEpochs    timeline[Epoch]                       // see GetPathEpoch
 
 	startups        map[mesh.SiteID][]history.Interval // see buildStartups
 	policyRevisions map[string][]policyRevision
@@ -81,8 +81,8 @@ func NewModel(h *history.History) (*Model, error) {
 			m.Relays = append(m.Relays, site.ID)
 		}
 	}
-	m.links = buildLinkTimelines(h.Links, m.HealthyNetwork.LinkCount())
-	m.expeditedLinks = buildExpeditedTimelines(h.Links, m.HealthyNetwork)
+	m.linkTimelines = buildAllLinkTimelines(h.Links, m.HealthyNetwork, true)
+	m.lossTimelines = buildAllLinkTimelines(h.Links, m.HealthyNetwork, false)
 	m.elasticBackoffs = buildElasticBackoffs(h.Links)
 	m.throttles = buildThrottles(h.Throttles)
 	m.standbyPeriods, m.repairPeriods = buildStandbyPeriods(h), buildRepairPeriods(h)

@@ -77,8 +77,8 @@ func (s *pairSegment) boundLinks(links []underlay.LinkID, interval history.Inter
 	best = linkEffect{}.getQuality()
 	worst = best
 	for _, id := range links {
-		link, unloaded := s.first.model.getLink(id, s.route.IsExpedited), s.first.network.MeasureLink(id, underlay.EmptyQueues)
-		bounds := link.computeRange(link.findIndex(interval.Start), link.findIndex(interval.End-1))
+		link, unloaded := s.first.links.getLink(id, s.route.IsExpedited), s.first.network.MeasureLink(id, underlay.EmptyQueues)
+		bounds := link.computeRange(link.findIndexes(interval))
 		best, worst = best.Append(unloaded).Append(bounds.best.getQuality()), worst.Append(unloaded).Append(bounds.worst.getQuality())
 	}
 	return best, worst

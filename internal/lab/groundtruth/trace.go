@@ -44,9 +44,20 @@ type Span[Class comparable] struct {
 // the worst quality of an interval differ in class, so its cost follows the number of
 // spans and not the number of link states.
 func Trace[Class comparable](m *Model, route Route, interval history.Interval, classify func(underlay.Quality) Class) []Span[Class] {
-	var spans []Span[Class]
+	return traceLinks(m, &m.linkTimelines, route, interval, classify)
+}
+
+// TraceDelivery is Trace for a classify that reads no delay or jitter. It is several times faster, because few links ever lose packets to load.
+func TraceDelivery[Class comparable](m *Model, route Route, interval history.Interval, classify func(underlay.Quality) Class) []Span[Class] {
+	return traceLinks(m, &m.lossTimelines, route, interval, classify)
+}
+
+func traceLinks[Class comparable](
+	m *Model, links *linkTimelines, route Route, interval history.Interval, classify func(underlay.Quality) Class,
+) (spans []Span[Class]) {
 	for !interval.IsEmpty() {
 		segment := m.findPairSegment(route, interval.Start)
+		segment.first.links, segment.second.links = links, links
 		spans = appendSpans(spans, &segment, history.Interval{Start: interval.Start, End: min(interval.End, segment.end)}, classify)
 		interval.Start = segment.end
 	}
@@ -89,6 +100,7 @@ func (m *Model) FindMaxLatency(route Route, interval history.Interval) (latency 
 // routeSegment is a route without copies during a period in which only its links' queues and loss bursts change.
 type routeSegment struct {
 	model       *Model
+	links       *linkTimelines
 	network     *underlay.Network
 	route       Route
 	isBlocked   bool // by a gateway that is not running, or by a NAT
@@ -98,7 +110,7 @@ type routeSegment struct {
 
 func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 	network, period := m.networks.get(instant)
-	segment := routeSegment{model: m, network: network, route: route, end: period.End}
+	segment := routeSegment{model: m, links: &m.linkTimelines, network: network, route: route, end: period.End}
 	addCondition := func(isBlocked bool, period history.Interval) {
 		segment.isBlocked, segment.end = segment.isBlocked || isBlocked, min(segment.end, period.End)
 	}
@@ -137,8 +149,11 @@ func (s *routeSegment) computeBounds(interval history.Interval) (best, worst und
 		initial.Delay = s.addedDelays[index]
 		bestLoad, worstLoad := initial, initial
 		for _, id := range s.model.appendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
-			link := s.model.getLink(id, s.route.IsExpedited)
-			first, last := link.findIndex(interval.Start), link.findIndex(interval.End-1)
+			link := s.links.getLink(id, s.route.IsExpedited)
+			if len(link.values) == 1 { // The link never has an effect.
+				continue
+			}
+			first, last := link.findIndexes(interval)
 			if last-first > split.changeCount {
 				split = intervalSplit{time: link.starts[(first+last+1)/2], changeCount: last - first}
 			}
@@ -149,8 +164,12 @@ func (s *routeSegment) computeBounds(interval history.Interval) (best, worst und
 		if index >= forwardCount {
 			bestDirection, worstDirection = &best.Reverse, &worst.Reverse
 		}
-		*bestDirection = bestDirection.Append(s.network.MeasureLoadedTunnel(tunnel, bestLoad))
-		*worstDirection = worstDirection.Append(s.network.MeasureLoadedTunnel(tunnel, worstLoad))
+		quality := s.network.MeasureLoadedTunnel(tunnel, bestLoad)
+		*bestDirection = bestDirection.Append(quality)
+		if worstLoad != bestLoad {
+			quality = s.network.MeasureLoadedTunnel(tunnel, worstLoad)
+		}
+		*worstDirection = worstDirection.Append(quality)
 	}
 	return best, worst, split
 }

@@ -46,6 +46,10 @@ func TestTraceAgreesWithReplay(t *testing.T) {
 		if len(spans) < 20 {
 			t.Fatalf("seed %d: %d spans, expected at least 20", seed, len(spans))
 		}
+		getLoss, wholeRun := underlay.Quality.Loss, history.Interval{End: builder.Scenario.EndTime()}
+		if !slices.Equal(TraceDelivery(model, route, wholeRun, getLoss), Trace(model, route, wholeRun, getLoss)) {
+			t.Errorf("seed %d: TraceDelivery differs from Trace", seed)
+		}
 		replay := model.NewReplay()
 		for changeTime := fixture.At(0); changeTime < builder.Scenario.EndTime(); changeTime += 10 * time.Millisecond {
 			for _, instant := range []time.Duration{changeTime - 1, changeTime} {

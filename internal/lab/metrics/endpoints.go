@@ -108,7 +108,7 @@ func computeMeanPathLosses(model *groundtruth.Model, flow *evaluatedFlow, interv
 		if state.Phase != history.PhaseRouted {
 			continue
 		}
-		for _, span := range groundtruth.Trace(model, flow.getPacketRoute(state), period.Intersect(interval), getLosses) {
+		for _, span := range groundtruth.TraceDelivery(model, flow.getPacketRoute(state), period.Intersect(interval), getLosses) {
 			seconds := span.Length().Seconds()
 			losses[0], losses[1] = losses[0]+span.Class[0]*seconds, losses[1]+span.Class[1]*seconds
 			routedSeconds += seconds

@@ -133,7 +133,7 @@ func (a *analysis) measureDirections(
 	}
 	senders := [2]mesh.SiteID{route.Source, route.Return.Site}
 	paths := [2]mesh.Path{route.Forward, route.Return.Reverse(route.Source)}
-	for _, span := range groundtruth.Trace(a.Model, route, interval, getDeliveries) {
+	for _, span := range groundtruth.TraceDelivery(a.Model, route, interval, getDeliveries) {
 		for direction, sender := range senders {
 			if !isIncluded[direction] {
 				continue

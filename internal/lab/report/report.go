@@ -96,11 +96,26 @@ func listUnrecordedProblems(h *history.History) []string {
 }
 
 // Build judges h and computes its figures. It fails only if h is malformed.
-func Build(h *history.History) (*Report, error) {
+func Build(h *history.History) (*Report, error) { return Progress(nil).build(h) }
+
+// Progress receives one line for each step of a judgment, which takes a minute for millions of flows. It may be nil.
+type Progress func(format string, arguments ...any)
+
+// logStep describes a step that began at startTime and has just ended.
+func (p Progress) logStep(startTime time.Time, format string, arguments ...any) {
+	if p != nil {
+		p("%s (%.1f s)", fmt.Sprintf(format, arguments...), time.Since(startTime).Seconds())
+	}
+}
+
+func (p Progress) build(h *history.History) (*Report, error) {
+	startTime := time.Now()
 	model, err := groundtruth.NewModel(h)
 	if err != nil {
 		return nil, fmt.Errorf("malformed history: %w", err)
 	}
+	p.logStep(startTime, "built the ground truth of %d flows, with %d disturbances", len(model.Flows), len(h.Disturbances))
+	startTime = time.Now()
 	report := &Report{
 		FormatVersion:      formatVersion,
 		Scenario:           h.Scenario.Name,
@@ -123,19 +138,34 @@ func Build(h *history.History) (*Report, error) {
 	}
 	report.InconclusiveReasons = append(listUnrecordedProblems(h), report.Promises.ListInconclusiveReasons()...)
 	report.Conclusive = len(report.InconclusiveReasons) == 0
+	p.logStep(startTime, "checked the promises: %s", report.describeVerdict())
+	startTime = time.Now()
 	report.Metrics, report.Series = metrics.Compute(model)
+	p.logStep(startTime, "computed the figures")
 	return report, nil
 }
 
 // Generate builds the report of h and writes it and h to outputDirectory, unless
 // outputDirectory is empty. It writes h even if h is malformed.
 func Generate(h *history.History, outputDirectory string) (*Report, error) {
+	return Progress(nil).Generate(h, outputDirectory)
+}
+
+// Generate is the function of that name, with progress.
+func (p Progress) Generate(h *history.History, outputDirectory string) (*Report, error) {
 	if outputDirectory == "" {
-		return Build(h)
+		return p.build(h)
 	}
 	var writer errgroup.Group
-	writer.Go(func() error { return h.Write(filepath.Join(outputDirectory, historyDirectoryName)) })
-	report, err := Build(h)
+	writer.Go(func() error {
+		startTime, directory := time.Now(), filepath.Join(outputDirectory, historyDirectoryName)
+		err := h.Write(directory)
+		if err == nil {
+			p.logStep(startTime, "saved the history in %s", directory)
+		}
+		return err
+	})
+	report, err := p.build(h)
 	if err := cmp.Or(writer.Wait(), err); err != nil {
 		return nil, err
 	}
@@ -144,11 +174,18 @@ func Generate(h *history.History, outputDirectory string) (*Report, error) {
 
 // Regenerate judges the history that Generate stored in outputDirectory, and replaces the report there.
 func Regenerate(outputDirectory string) (*Report, error) {
+	return Progress(nil).Regenerate(outputDirectory)
+}
+
+// Regenerate is the function of that name, with progress.
+func (p Progress) Regenerate(outputDirectory string) (*Report, error) {
+	startTime := time.Now()
 	h, err := history.Read(filepath.Join(outputDirectory, historyDirectoryName))
 	if err != nil {
 		return nil, err
 	}
-	report, err := Build(h)
+	p.logStep(startTime, "read the history")
+	report, err := p.build(h)
 	if err != nil {
 		return nil, err
 	}

@@ -51,13 +51,31 @@ func (r *Report) describeOutcome() string {
 	case !r.Valid && r.CheckPromises() == nil:
 		return "INVALID but CONCLUSIVE: no promise was violated, but the figures do not count: " + strings.Join(r.InvalidReasons, "; ")
 	case !r.Valid:
-		return "INVALID: the figures do not count: " + strings.Join(r.InvalidReasons, "; ")
+		return "INVALID: the figures do not count: " + strings.Join(r.InvalidReasons, "; ") + "\nPromises: " + r.describeVerdict()
 	case r.Promises.CountViolations() > 0:
 		return "FAILED: a promise was violated, so the figures do not count"
 	case !r.Conclusive:
 		return "INCONCLUSIVE: " + strings.Join(r.InconclusiveReasons, "; ")
 	}
 	return "PASSED: the run is valid and no promise was violated"
+}
+
+// describeVerdict names the promises with violations, and why the run is not conclusive.
+func (r *Report) describeVerdict() string {
+	var violations []string
+	for _, promise := range r.Promises.List() {
+		if promise.Violations > 0 && !promise.Informational {
+			violations = append(violations, fmt.Sprintf("%d of %s", promise.Violations, promise.Name))
+		}
+	}
+	text := "no violation"
+	if len(violations) > 0 {
+		text = "violations: " + strings.Join(violations, ", ")
+	}
+	if r.Conclusive {
+		return text + "; conclusive"
+	}
+	return text + "; not conclusive: " + strings.Join(r.InconclusiveReasons, "; ")
 }
 
 func (r *Report) buildVerdictTables(maxViolationCount int) []table {

@@ -50,6 +50,7 @@ func (c *Cluster) Wait() (*history.History, error) {
 		c.options.Logf("host 0 has this host's records and writes the report")
 		return nil, nil
 	}
+	c.setGCPercent(judgingGCPercent)
 	if c.group.HostCount() > 1 {
 		c.options.Logf("%s all records are on host 0, which needs no other host from now on", FormatRunTime(c.Now()))
 	}

@@ -44,7 +44,11 @@ func (p PathPair) MeasureFirstCopy() OneWayQuality {
 // BoundFirstCopy returns bounds on MeasureFirstCopy for every state of the links between best and worst. The results
 // for best and worst themselves are not bounds: loss on the slower path lowers the delay, and so can a queue the jitter.
 func BoundFirstCopy(best, worst PathPair) (lower, upper OneWayQuality) {
-	if best.First.MeanDelivery == 0 || best.Second.MeanDelivery == 0 || best == worst {
+	if best == worst {
+		quality := best.MeasureFirstCopy()
+		return quality, quality
+	}
+	if best.First.MeanDelivery == 0 || best.Second.MeanDelivery == 0 {
 		return best.MeasureFirstCopy(), worst.MeasureFirstCopy()
 	}
 	bestFirst, bestSecond := best.getExclusiveDeliveries()
