@@ -24,7 +24,7 @@ type pageSource struct {
 func (d *daemon) startServers() error {
 	copies := apiserver.NewCopyAccounting(d.loop, d.forwarderCopies)
 	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems, History: d.openHistory(), Copies: copies}
-	host.Settings, host.Traffic = d.live, d.reportUsage()
+	host.Settings, host.Traffic, host.Breakout = d.live, d.reportUsage(), d.breakout
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
 	d.addCleanup(statusService.CloseHistory)
 	statusService.SetPathMTUs(d.pathMTUs)
@@ -34,8 +34,8 @@ func (d *daemon) startServers() error {
 	}
 	fleetService := apiserver.NewFleetService(d.loop, d.site)
 	apiServer := apiserver.New(
-		apiserver.NewFlowService(d.loop, d.site, d.settings.Forwarder.Enabled, copies),
-		apiserver.NewConfigService(d.loop, d.site),
+		apiserver.NewFlowService(d.loop, d.site, d.breakout, copies),
+		apiserver.NewConfigService(d.loop, d.site, d.breakout),
 		statusService.NewHandler,
 		fleetService.NewHandler,
 		apiserver.NewRemoteService(d.loop),

@@ -13,6 +13,9 @@ func (x *Path) Format() string {
 	if x == nil {
 		return ""
 	}
+	if x.SiteId == InternetSiteID {
+		return formatName(x.LocalUplink, x.LocalUplinkIndex) + " > " + InternetSiteName
+	}
 	relay := ""
 	if x.RelayId != 0 {
 		relay = fmt.Sprintf("%s:%s/%s > ", formatName(x.Relay, x.RelayId),
@@ -21,6 +24,12 @@ func (x *Path) Format() string {
 	return fmt.Sprintf("%s > %s%s:%s", formatName(x.LocalUplink, x.LocalUplinkIndex), relay,
 		formatName(x.Site, x.SiteId), formatName(x.RemoteUplink, x.RemoteUplinkIndex))
 }
+
+// A Path of Internet breakout has these in place of a remote site, and no remote uplink.
+const (
+	InternetSiteID   = 1<<32 - 1
+	InternetSiteName = "Internet"
+)
 
 func formatName(name string, number uint32) string { return cmp.Or(name, fmt.Sprint("#", number)) }
 

@@ -68,9 +68,12 @@ type Controller struct {
 	connectionMutex sync.Mutex // is taken after mutex
 	connections     breakout.Connections
 
+	// selectorMutex is taken after mutex. The routing core takes it too, so its holder makes no system call.
+	selectorMutex sync.Mutex
+	selector      breakout.Selector
+
 	mutex     sync.Mutex
 	active    *kernelroute.Breakout
-	selector  breakout.Selector
 	table     kernelfilter.BreakoutTable
 	queues    []*nfqueue.Queue // are open from the first breakout until Run returns
 	sockets   map[breakout.Link]*probeSocket
@@ -184,7 +187,10 @@ func (c *Controller) applyInputLocked(next *kernelroute.Breakout) {
 		}
 	}
 	c.active = next
-	if c.selector.SetPlan(next.Plan); next.Config != nil {
+	c.selectorMutex.Lock()
+	c.selector.SetPlan(next.Plan)
+	c.selectorMutex.Unlock()
+	if next.Config != nil {
 		for index := range next.Config.Site(c.options.Site).Uplinks {
 			c.uplinks[index].setCapacity(&next.Config.Site(c.options.Site).Uplinks[index])
 		}
@@ -243,6 +249,7 @@ func (c *Controller) advanceLocked() {
 	if c.active.Config == nil {
 		return
 	}
+	c.selectorMutex.Lock()
 	for len(c.answers) > 0 {
 		received := <-c.answers
 		if sendTime, delay := c.selector.HandleAnswer(received.time, received.Probe); sendTime != 0 {
@@ -251,6 +258,7 @@ func (c *Controller) advanceLocked() {
 	}
 	now := clock.Read()
 	selection, probes := c.selector.Advance(now)
+	c.selectorMutex.Unlock()
 	var err error
 	for _, probe := range probes {
 		err = cmp.Or(err, c.sendProbe(probe))
@@ -276,6 +284,9 @@ func (c *Controller) advanceLocked() {
 func (c *Controller) installLocked(selection breakout.Selection) error {
 	if err := c.openQueuesLocked(); err != nil {
 		return err
+	}
+	for index, uplink := range c.active.Config.Site(c.options.Site).Uplinks {
+		c.queues[1+index].SetKeepsOffloads(min(uplink.Capacity, cmp.Or(uplink.DownloadCapacity, uplink.Capacity)) >= minOffloadCapacity)
 	}
 	return c.table.Install(selection)
 }

@@ -5,33 +5,82 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/breakout"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
-// ScanConnections is breakout.Connections.Scan. visit must not call the Controller, or retain its argument.
-func (c *Controller) ScanConnections(cursor int, visit func(*breakout.Connection) bool) (nextCursor int) {
+// In this file, visit must not call the Controller, or retain its argument.
+
+func (c *Controller) scanConnections(cursor int, visit func(mesh.Time, *breakout.Connection) bool) (nextCursor int) {
 	c.connectionMutex.Lock()
 	defer c.connectionMutex.Unlock()
-	return c.connections.Scan(cursor, visit)
+	now := clock.Read()
+	return c.connections.Scan(cursor, func(connection *breakout.Connection) bool { return visit(now, connection) })
 }
 
-// FindConnection returns a copy of the connection with key.
-func (c *Controller) FindConnection(key mesh.ConnectionKey) (_ breakout.Connection, exists bool) {
+// ScanFlows visits a batch of the connections from cursor on, until visit returns false. The first and the last cursor are 0.
+func (c *Controller) ScanFlows(cursor int, visit func(*flow.Info) bool) (nextCursor int) {
+	var info flow.Info
+	return c.scanConnections(cursor, func(now mesh.Time, connection *breakout.Connection) bool {
+		info = connection.Describe(now)
+		return visit(&info)
+	})
+}
+
+// ScanActiveFlows implements history.Breakout.
+func (c *Controller) ScanActiveFlows(cursor int, visit func(*flow.Info)) (nextCursor int) {
+	var info flow.Info
+	return c.scanConnections(cursor, func(now mesh.Time, connection *breakout.Connection) bool {
+		if connection.IsActive(now) {
+			info = connection.Describe(now)
+			visit(&info)
+		}
+		return true
+	})
+}
+
+// VisitFlows visits all connections. c may be nil.
+func (c *Controller) VisitFlows(visit func(*flow.Info)) {
+	for cursor := 0; c != nil; {
+		if cursor = c.ScanFlows(cursor, func(info *flow.Info) bool { visit(info); return true }); cursor == 0 {
+			return
+		}
+	}
+}
+
+// FindFlow returns the connection with key, or nil.
+func (c *Controller) FindFlow(key flow.TupleKey) *flow.Info {
 	c.connectionMutex.Lock()
 	defer c.connectionMutex.Unlock()
-	if found := c.connections.Find(key); found != nil {
-		return *found, true
+	if found := c.connections.Find(mesh.ConnectionKey(key)); found != nil {
+		return new(found.Describe(clock.Read()))
 	}
-	return breakout.Connection{}, false
+	return nil
 }
 
 // ListCandidates is breakout.Selector.ListCandidates.
 func (c *Controller) ListCandidates(entry *policy.Policy, family breakout.Family) []breakout.Candidate {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.selectorMutex.Lock()
+	defer c.selectorMutex.Unlock()
 	return c.selector.ListCandidates(clock.Read(), entry, family)
+}
+
+// ListPathQualities implements history.Breakout.
+func (c *Controller) ListPathQualities() (qualities []gateway.PathQuality) {
+	c.selectorMutex.Lock()
+	defer c.selectorMutex.Unlock()
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		if measured, isDown := c.selector.MeasureUplink(clock.Read(), index); isDown || measured.SampleCount > 0 {
+			qualities = append(qualities, gateway.PathQuality{
+				Path: mesh.NewBreakoutPath(index), IsDown: isDown, IsMeasured: !isDown,
+				LatencyMs: measured.LatencyMs, JitterMs: measured.JitterMs, LossPercent: measured.LossPercent,
+			})
+		}
+	}
+	return qualities
 }
 
 // MayBreakOut reports whether the Controller decides the connections from segment to destination.

@@ -15,6 +15,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/breakout"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/nfqueue"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	ethernetHeaderSize = 14
 	// maxReleasedSize bounds the downloads that pass between two reads of the queue.
 	maxReleasedSize = 256 << 10
+	// minOffloadCapacity sends 64 KiB in about 1 ms. A slower line gets single packets, between which a call can pass.
+	minOffloadCapacity = 500 * units.Mbit
 )
 
 // Forwarder owns the uplinks' schedulers. See forwarder.Forwarder.

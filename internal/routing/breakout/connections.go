@@ -54,6 +54,12 @@ func (c *Connection) Describe(now mesh.Time) flow.Info {
 	return info
 }
 
+// IsActive reports whether c is open, and has had a packet within the pauses of a call.
+func (c *Connection) IsActive(now mesh.Time) bool {
+	const maxSilence = 5 * time.Second
+	return !c.HasEnded && now.Sub(c.activityTime) < maxSilence
+}
+
 func (c *Connection) hasExpired(now mesh.Time) bool {
 	timeout := otherIdleTimeout
 	if c.HasEnded {

@@ -1,6 +1,7 @@
 package breakout
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -36,4 +37,21 @@ func (s *Selector) ListCandidates(now mesh.Time, entry *policy.Policy, family Fa
 		}
 	}
 	return candidates
+}
+
+// MeasureUplink returns the quality of uplink to the target with the least loss, and then latency. It is zero if none has answered lately.
+// isDown means that the uplink is suspect in every IP version that is probed.
+func (s *Selector) MeasureUplink(now mesh.Time, uplink mesh.UplinkIndex) (best Measurement, isDown bool) {
+	for family := range FamilyCount {
+		measured := s.getLink(Link{uplink, family})
+		isDown = isDown || measured.isSuspect()
+		for _, target := range s.targets[uplink][family] {
+			measurement, isFresh := measured.measureTarget(now, target)
+			isBetter := cmp.Or(cmp.Compare(measurement.LossPercent, best.LossPercent), cmp.Compare(measurement.LatencyMs, best.LatencyMs)) < 0
+			if isFresh && !measured.isSuspect() && (best.SampleCount == 0 || isBetter) {
+				best = measurement
+			}
+		}
+	}
+	return best, isDown && best.SampleCount == 0
 }

@@ -14,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
 	"pathmesh.example/pathmesh/internal/config/hazard"
+	"pathmesh.example/pathmesh/internal/daemon/breakoutcontrol"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -33,12 +34,13 @@ const (
 type configService struct {
 	loop      *loop.Loop
 	localSite mesh.SiteID
+	breakout  *breakoutcontrol.Controller // may be nil
 }
 
 // NewConfigService returns the ConfigService of the gateway that coreLoop runs.
-func NewConfigService(coreLoop *loop.Loop, localSite mesh.SiteID) Service {
+func NewConfigService(coreLoop *loop.Loop, localSite mesh.SiteID, breakout *breakoutcontrol.Controller) Service {
 	return func(options ...connect.HandlerOption) (string, http.Handler) {
-		service := &configService{loop: coreLoop, localSite: localSite}
+		service := &configService{loop: coreLoop, localSite: localSite, breakout: breakout}
 		return pathmeshv1connect.NewConfigServiceHandler(service, append(options, connect.WithReadMaxBytes(maxConfigRequestSize))...)
 	}
 }

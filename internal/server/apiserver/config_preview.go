@@ -47,6 +47,7 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 	if err != nil {
 		return nil, preview.Counts{}, err
 	}
+	s.countEndedBreakout(names.config, next, ended)
 	var impacts []*pathmeshv1.FlowImpact
 	addImpact := func(key impactKey, flowCount int) *pathmeshv1.FlowImpact {
 		path := names.encodePath(key.path)

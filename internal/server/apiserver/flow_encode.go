@@ -44,6 +44,9 @@ func (e encoder) encodeSecondPath(second mesh.SecondPath) (path *pathmeshv1.Path
 
 // getUplinkNames returns an empty name for what the configuration does not define.
 func (e encoder) getUplinkNames(id mesh.SiteID, index mesh.UplinkIndex) (siteName, uplinkName string) {
+	if id == mesh.InternetSite {
+		return pathmeshv1.InternetSiteName, ""
+	}
 	site := e.config.Site(id)
 	if site == nil {
 		return "", ""

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/daemon/breakoutcontrol"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -35,6 +36,7 @@ type flowService struct {
 	localSite mesh.SiteID
 	dataPlane externalDataPlane
 	copies    *CopyAccounting
+	breakout  *breakoutcontrol.Controller // nil without the forwarder
 
 	// Only the loop's goroutine accesses these fields.
 	subscribers   []*flowSubscriber
@@ -46,10 +48,10 @@ type flowService struct {
 }
 
 // NewFlowService returns the Flow API of the gateway that coreLoop runs.
-// A gateway that has the built-in forwarder accepts no counters of another data plane.
-func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder bool, copies *CopyAccounting) Service {
-	service := &flowService{loop: coreLoop, localSite: localSite, copies: copies, waiters: make(map[flow.ID][]func(flow.Event))}
-	service.dataPlane.hasForwarder, service.dataPlane.wakeLoop = hasForwarder, coreLoop.Wake
+// A gateway that has the built-in forwarder, and so a breakout controller, accepts no counters of another data plane.
+func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, breakout *breakoutcontrol.Controller, copies *CopyAccounting) Service {
+	service := &flowService{loop: coreLoop, localSite: localSite, copies: copies, breakout: breakout, waiters: make(map[flow.ID][]func(flow.Event))}
+	service.dataPlane.hasForwarder, service.dataPlane.wakeLoop = breakout != nil, coreLoop.Wake
 	coreLoop.SubscribeFlush(service.dataPlane.updateAttachment)
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
 	coreLoop.SubscribeFlush(service.flushSubscribers)
@@ -195,12 +197,12 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 			return err
 		}
 		response.BoottimeNs = int64(now)
-		cursor := int(request.GetPageToken())
+		cursor := request.GetPageToken()
 		for range maxBatchesPerPage {
-			cursor = g.Flows().Scan(cursor, func(entry *flow.Flow) bool {
-				if info := entry.Info(); filter.matches(&info) {
-					page, copies = append(page, info), append(copies, s.copies.readFlowCounters(&info))
-					repairs = append(repairs, describeRepair(g, &info))
+			cursor = scanAllFlows(g, s.breakout, cursor, func(info *flow.Info) bool {
+				if filter.matches(info) {
+					page, copies = append(page, *info), append(copies, s.copies.readFlowCounters(info))
+					repairs = append(repairs, describeRepair(g, info))
 				}
 				return len(page) < pageSize
 			})
@@ -208,7 +210,7 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 				break
 			}
 		}
-		response.NextPageToken = uint32(cursor)
+		response.NextPageToken = cursor
 		return nil
 	})
 	for index := range page {
@@ -219,8 +221,8 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 	return response, err
 }
 
-// maxBatchesPerPage lets one page hold all flows of a small gateway, both the Flow API's and the forwarder's.
-const maxBatchesPerPage = 4
+// maxBatchesPerPage lets one page hold all flows of a small gateway, of the Flow API, the forwarder and breakout.
+const maxBatchesPerPage = 5
 
 // flowFilter selects flows. A zero field matches every flow.
 type flowFilter struct {

@@ -32,7 +32,14 @@ type explainSubject struct {
 func (s *StatusService) ExplainFlow(
 	ctx context.Context, request *pathmeshv1.ExplainFlowRequest,
 ) (response *pathmeshv1.ExplainFlowResponse, err error) {
+	var breakoutFlow *flow.Info
+	if request.GetRequest() == nil {
+		breakoutFlow = findBreakoutFlow(s.host.Breakout, flow.ID(request.GetFlowId()))
+	}
 	err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		if response = s.explainBreakout(g, request.GetRequest(), breakoutFlow); response != nil {
+			return nil
+		}
 		subject, err := s.resolveExplainSubject(g, request)
 		if err != nil {
 			return err

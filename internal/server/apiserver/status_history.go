@@ -36,10 +36,14 @@ func (s *StatusService) startHistory(active *config.Config) {
 	now := clock.Read()
 	s.startTime = getWallTime(now).Truncate(time.Millisecond).Add(-time.Millisecond) // before the first interval, despite its rounding
 	s.recorder.handleGatewayEvent(gateway.Event{Kind: history.EventStarted, Time: now})
-	s.history = history.NewRecorder(now, active, history.RecorderOptions{
+	options := history.RecorderOptions{
 		Site: s.localSite, GetWallTime: getWallTime, OnInterval: s.host.History.Enqueue, OnTransition: s.recorder.recordTransition,
 		Traffic: s.host.Traffic,
-	})
+	}
+	if s.host.Breakout != nil {
+		options.Breakout = s.host.Breakout
+	}
+	s.history = history.NewRecorder(now, active, options)
 	s.loop.SubscribeEvents(s.history.HandleEvent)
 	s.loop.SubscribeFlowEvents(s.history.HandleFlowEvent)
 	s.loop.SubscribeForwarderEvents(s.history.HandleFlowEvent)

@@ -14,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/breakoutcontrol"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
@@ -32,7 +33,8 @@ type Host struct {
 	History  *history.Store
 	Traffic  *history.TrafficMeter // may be nil
 	Copies   *CopyAccounting
-	Settings Settings // may be nil
+	Settings Settings                    // may be nil
+	Breakout *breakoutcontrol.Controller // may be nil
 }
 
 // Drains stores and applies an operator's drains.

@@ -40,6 +40,8 @@ type RecorderOptions struct {
 	OnInterval func(*Interval)
 	// OnTransition is called when the flows of a Usage leave their SLA, and when none is out of it any more.
 	OnTransition func(now mesh.Time, g *gateway.Gateway, transition Transition)
+	// Breakout may be nil.
+	Breakout Breakout
 }
 
 type phase uint8
@@ -48,6 +50,7 @@ const (
 	phaseIdle phase = iota
 	phasePaths
 	phaseFlows
+	phaseBreakout
 )
 
 // Recorder samples a gateway in rounds: first every path, then every flow. It is not safe for concurrent use.
@@ -181,16 +184,26 @@ func (r *Recorder) Advance(now mesh.Time, g *gateway.Gateway) {
 		}
 		return
 	}
+	if r.phase == phaseFlows {
+		r.sampleFlows(now, g)
+	}
+	if r.phase == phaseBreakout && r.sampleBreakout(now, g) {
+		r.updateBreaches(now, g)
+		r.phase = phaseIdle
+	}
+}
+
+func (r *Recorder) sampleFlows(now mesh.Time, g *gateway.Gateway) {
 	isCatchingUp := g.ConfigPlane().State() == replication.StateCatchingUp
 	r.cursor = g.Flows().Scan(r.cursor, func(visited *flow.Flow) bool {
 		if !isCatchingUp { // Otherwise no packet passes to or from the LAN (P2), whatever the quality of the path.
-			r.sampleFlow(now, g, visited)
+			info := visited.Info()
+			r.sampleFlow(now, g, &info, visited.Activity(), visited.DwellEnd())
 		}
 		return true
 	})
 	if r.cursor == 0 {
-		r.updateBreaches(now, g)
-		r.phase = phaseIdle
+		r.phase = phaseBreakout
 	}
 }
 

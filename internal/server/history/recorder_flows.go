@@ -80,8 +80,7 @@ func (r *Recorder) resolvePolicy(id policy.ID) *policy.Policy {
 	return cmp.Or(r.config.Policies.ByID(id), r.config.Policies.Default())
 }
 
-func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.Flow) {
-	info := sampled.Info()
+func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, info *flow.Info, activity flow.Activity, dwellEnd mesh.Time) {
 	if info.Decision.Path.Site == 0 {
 		return
 	}
@@ -92,7 +91,7 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 		usage.Second, second = newPathKey(info.Decision.Second.Path), r.findSampledPath(info.Decision.Second.Path)
 	}
 	quality := first.quality.AddCopies(&second.quality)
-	if !quality.Affects(sampled.Activity()) {
+	if !quality.Affects(activity) {
 		return
 	}
 	first.isInUse, second.isInUse = true, true
@@ -108,14 +107,14 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 	}
 	switch {
 	case breach != nil:
-		r.recordBreachedFlow(now, sampled, &info, breach)
+		r.recordBreachedFlow(info, dwellEnd > now, breach)
 	case hadOutage || first.quality.FindBreaches(flowPolicy.SLA) != 0:
 		hidden := r.getBreach(now, g, breachKey{Usage: usage, isHidden: true}, first, first.quality, flowPolicy)
-		if record := r.extendFlowRecord(&info, usage, hidden.isCritical, &r.current.healthyFlowQuota); record != nil {
+		if record := r.extendFlowRecord(info, usage, hidden.isCritical, &r.current.healthyFlowQuota); record != nil {
 			record.Hidden = record.Hidden.withObservation(&hidden.observation)
 		}
 	case flowPolicy.IsCritical():
-		r.recordHealthyFlow(&info, usage)
+		r.recordHealthyFlow(info, usage)
 	}
 }
 
@@ -127,13 +126,13 @@ func (r *Recorder) findSampledPath(path mesh.Path) *pathState {
 	return &r.unsampledPath
 }
 
-func (r *Recorder) recordBreachedFlow(now mesh.Time, sampled *flow.Flow, info *flow.Info, breach *breachState) {
+func (r *Recorder) recordBreachedFlow(info *flow.Info, isDwelling bool, breach *breachState) {
 	breach.transition.FlowCount++
 	if breach.transition.FlowCount == 1 {
 		breach.transition.FirstFlow = newFlowKey(info)
 	}
 	observed := breach.observation
-	if observed.diagnosis.StayCause == StayPending && sampled.DwellEnd() > now {
+	if observed.diagnosis.StayCause == StayPending && isDwelling {
 		observed.diagnosis.StayCause = StayDwell
 		breach.dwellingCount++
 	}
@@ -184,7 +183,7 @@ func (r *Recorder) getBreach(
 		// The outage is over, so the other paths no longer show where it was.
 		quality, seconds, diagnosis = gateway.PathQuality{IsDown: true}, shortOutageSeconds, Diagnosis{}
 		breach.diagnosisTime = 0
-	} else if r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
+	} else if quality.Path.Site != mesh.InternetSite && r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
 		breach.diagnosisTime = now
 		alternatives := g.ListAlternatives(now, quality.Path, flowPolicy)
 		_, leavesRegion := r.findRemoteRegion(quality.Path.FirstLeg().Site)

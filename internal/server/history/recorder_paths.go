@@ -80,7 +80,7 @@ func (r *Recorder) samplePath(now mesh.Time, quality *gateway.PathQuality) {
 		sample = Sample{IsDown: true}
 	}
 	state.addRecentSample(now, sample)
-	if quality.IsMeasured && !quality.Path.IsRelayed() {
+	if quality.IsMeasured && !quality.Path.IsRelayed() && quality.Path.Site != mesh.InternetSite {
 		uplink := &r.uplinks[quality.Path.Local]
 		uplink.nextLosses.addPath(quality, 1)
 		uplink.all.addPath(quality, uint32(quality.Path.Site))

@@ -43,7 +43,7 @@ type Options struct {
 	Number uint16
 	// FailsOpen passes a packet that does not fit into the queue, instead of dropping it.
 	FailsOpen bool
-	// KeepsOffloads leaves a packet that stands for many segments whole.
+	// KeepsOffloads leaves a packet that stands for many segments whole. Otherwise the kernel splits it before it queues them.
 	KeepsOffloads bool
 }
 
@@ -105,6 +105,16 @@ func (q *Queue) configure(options Options) error {
 
 func (q *Queue) appendNetfilterHeader(data []byte) []byte {
 	return binary.BigEndian.AppendUint16(append(data, unix.AF_UNSPEC, unix.NFNETLINK_V0), q.number)
+}
+
+// SetKeepsOffloads changes Options.KeepsOffloads. It is safe for concurrent use, and does nothing once the queue is closed.
+func (q *Queue) SetKeepsOffloads(keepsOffloads bool) {
+	var flags uint32
+	if keepsOffloads {
+		flags = flagSegmentationOffloads
+	}
+	data := appendAttribute(appendAttribute(q.appendNetfilterHeader(nil), configFlagMask, flagSegmentationOffloads), configFlags, flags)
+	_, _ = q.conn.Send(netlink.Message{Header: netlink.Header{Type: messageConfig, Flags: netlink.Request}, Data: data})
 }
 
 // Read calls visit with each of a batch of packets, which is valid during that call. It waits for the first until deadline,
