@@ -85,7 +85,7 @@ func canDerive(request *pathmeshv1.PlanEditRequest, operation config.Operation) 
 	switch operation.Kind {
 	case config.KindPolicy:
 		return true
-	case config.KindSegment, config.KindService, config.KindSettings,
+	case config.KindSegment, config.KindApplication, config.KindService, config.KindSettings,
 		config.KindAddressSpace: // The leader refuses a smaller guarded space unless the signed edit allows that hazard.
 		return restoresInventory
 	case config.KindSite:

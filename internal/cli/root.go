@@ -117,7 +117,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand, newPeersCommand, newPathsCommand, newRoutesCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newHistoryCommand, newPingCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
-		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand, newSegmentCommand, newSettingsCommand,
+		newFeatureLevelCommand, newPrefixCommand, newAddressSpaceCommand, newSegmentCommand, newApplicationCommand, newSettingsCommand,
 	} {
 		root.AddCommand(newCommand(options))
 	}

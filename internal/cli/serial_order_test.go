@@ -33,6 +33,9 @@ type modelState struct {
 	hasOldSite, hasOldService, hasOldOperator, isOperatorReadOnly   bool
 	hasNewSite, hasNewService, hasRemovedPrefix, hasUnconfirmedEdit bool
 	hasUnguardedPrefix, hasSetting, hasSegment                      bool
+	// From feature level 5 on, each round also begins with the application "old", whose port is otherwise 0.
+	oldApplicationPort uint16
+	hasNewApplication  bool
 }
 
 func readModelState(version *config.Config) modelState {
@@ -50,6 +53,11 @@ func readModelState(version *config.Config) modelState {
 	for _, operator := range version.Operators() {
 		if operator.Name == "old" {
 			state.hasOldOperator, state.isOperatorReadOnly = true, operator.ReadOnly
+		}
+	}
+	for _, spec := range version.ExportApplications() {
+		if state.hasNewApplication = state.hasNewApplication || spec.Name == "new"; spec.Name == "old" {
+			state.oldApplicationPort = spec.Ports[0].First
 		}
 	}
 	for _, spec := range version.Policies.Specs() {
@@ -112,6 +120,7 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 			state.order, state.priority, state.capacityMbit, state.failoverSeconds = "abcd", 1, initial.capacityMbit, initial.failoverSeconds
 			state.replicaCapacityMbit, state.hasOldService, state.hasNewSite, state.hasNewService = initial.replicaCapacityMbit, true, false, false
 			state.hasUnguardedPrefix, state.hasSetting, state.hasSegment = initial.hasUnguardedPrefix, initial.hasSetting, initial.hasSegment
+			state.oldApplicationPort, state.hasNewApplication = initial.oldApplicationPort, false
 		}),
 		newUnconditionalCommand("inventory apply -f "+inventoryFile, func(state *modelState) { state.failoverSeconds = 1 + unique }),
 		newUnconditionalCommand("site import --update "+siteFile, func(state *modelState) { state.capacityMbit = 1000 + unique }),
@@ -160,6 +169,16 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 			state.hasSegment = !state.hasSegment
 			return !state.hasSegment
 		}},
+		{"application add new ports=1", func(state *modelState) bool {
+			state.hasNewApplication = true
+			return state.featureLevel == 5
+		}},
+		{fmt.Sprint("application set old ports=", unique), func(state *modelState) bool {
+			exists := state.oldApplicationPort != 0
+			state.oldApplicationPort = uint16(unique)
+			return exists
+		}},
+		newUnconditionalCommand("application delete old", func(state *modelState) { state.oldApplicationPort = 0 }),
 		{"settings set grants=false", func(state *modelState) bool {
 			state.hasSetting = true
 			return state.featureLevel == 5
@@ -213,6 +232,8 @@ func prepareRound(t *testing.T, gateway *daemontest.Gateway) *config.Config {
 		{state.hasNewSite, "site revoke new"},
 		{state.hasNewService, "service delete new"},
 		{!state.hasOldSite, "site add old " + formatSiteFields(2*unique+1)},
+		{state.hasNewApplication, "application delete new"},
+		{state.oldApplicationPort == 0 && state.featureLevel == 5, "application add old ports=1"},
 		{!state.hasOldService, "service add old sites=site-1"},
 		{!state.hasOldOperator, fmt.Sprint("operator add old public_key=", configtest.SiteKey(mesh.SiteID(5000+unique)).Public())},
 		{state.isOperatorReadOnly, "operator set old read_only=false"},

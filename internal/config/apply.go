@@ -133,7 +133,7 @@ func (t *transaction) applyOperation(operation Operation) error {
 	if operation.Kind == KindTokens {
 		return t.applyTokenOperation(operation)
 	}
-	if err := t.checkSegmentLevel(operation); err != nil {
+	if err := cmp.Or(t.checkSegmentLevel(operation), t.checkApplicationOperation(operation)); err != nil {
 		return err
 	}
 	table := t.getTable(operation.Kind)
@@ -182,6 +182,8 @@ func (t *transaction) getTable(kind Kind) operationTarget {
 		return t.getInventory().serviceTable()
 	case KindSegment:
 		return t.getInventory().segmentTable()
+	case KindApplication:
+		return t.getInventory().applicationTable()
 	case KindOperator:
 		return t.getInventory().operatorTable()
 	case KindCarrier:
@@ -209,7 +211,7 @@ func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
 		}
 	}
 	if err == nil {
-		err = cmp.Or(next.checkPolicySegments(), next.checkPolicyClusters())
+		err = cmp.Or(cmp.Or(next.checkPolicySegments(), next.bindApplications()), next.checkPolicyClusters())
 	}
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		err = fieldError.Err // the path refers to an inventory file, and the message names the entry

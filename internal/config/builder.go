@@ -19,10 +19,11 @@ import (
 // entry does not exist), put adds or replaces the entry, and delete removes an existing one.
 type inventoryBuilder struct {
 	*inventory
-	ownsSettings bool // the map is no longer that of base
-	base         *inventory
-	addedSites   map[string]mesh.SiteID // by folded name
-	featureLevel FeatureLevel           // of the version that an edit is applied to
+	ownsSettings     bool // the map is no longer that of base
+	base             *inventory
+	applicationSpecs []policy.ApplicationSpec // see applicationTable
+	addedSites       map[string]mesh.SiteID   // by folded name
+	featureLevel     FeatureLevel             // of the version that an edit is applied to
 }
 
 func newInventoryBuilder(base *inventory) *inventoryBuilder {
@@ -30,7 +31,7 @@ func newInventoryBuilder(base *inventory) *inventoryBuilder {
 		regions: slices.Clone(base.regions), networks: slices.Clone(base.networks), carriers: slices.Clone(base.carriers),
 		sites: slices.Clone(base.sites), services: slices.Clone(base.services), replicas: base.replicas, segments: slices.Clone(base.segments),
 		operators: slices.Clone(base.operators), revokedKeys: slices.Clone(base.revokedKeys), settings: base.settings,
-		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes, addressSpace: base.addressSpace,
+		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes, addressSpace: base.addressSpace, applications: base.applications,
 	}}
 }
 
@@ -45,7 +46,7 @@ func (b *inventoryBuilder) build() (*inventory, error) {
 		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result",
 			changedKeyCount)
 	}
-	if err := b.expandClusters(); err != nil {
+	if err := cmp.Or(b.expandClusters(), b.compileApplications()); err != nil {
 		return nil, err
 	}
 	if err := b.finalize(b.base); err != nil {

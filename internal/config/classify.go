@@ -28,12 +28,23 @@ func (c *Config) Classify(origin mesh.SiteID, tuple policy.FiveTuple, dscp polic
 	return c.ClassifyInSegment(mesh.DefaultSegment, origin, tuple, dscp)
 }
 
-// ClassifyInSegment returns the policy that a flow has by the match rules.
+// ClassifyInSegment returns the policy that a flow has by the match rules, without learned addresses.
 func (c *Config) ClassifyInSegment(segment mesh.SegmentID, origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP) *policy.Policy {
+	return c.ClassifyByNames(segment, origin, tuple, dscp, nil)
+}
+
+// ClassifyByNames is ClassifyInSegment with the addresses that origin has learned. names may be nil.
+func (c *Config) ClassifyByNames(
+	segment mesh.SegmentID, origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP, names LearnedNames,
+) *policy.Policy {
 	if denial := c.findCrossingDenial(segment, origin, tuple); denial != nil {
 		return denial
 	}
-	return c.Policies.Classify(c.getOrigin(segment, origin), tuple, dscp)
+	var learned policy.ApplicationSet
+	if names != nil && len(c.applications.ListResolvers()) > 0 {
+		learned = names.FindApplications(segment, tuple.Destination.Addr(), c.applications)
+	}
+	return c.Policies.ClassifyLearned(c.getOrigin(segment, origin), tuple, dscp, &learned)
 }
 
 // findCrossingDenial returns the policy that denies a flow between segment and a service of another one, or nil. No such service opens flows.

@@ -29,6 +29,9 @@ func NewGenesisAtLevel(level FeatureLevel, spec InventorySpec, policies []policy
 	if err := cmp.Or(genesis.checkSharedPrefixes(&inventory{}), genesis.checkPolicySegments(), genesis.checkPolicyClusters()); err != nil {
 		return nil, err
 	}
+	if err := genesis.bindApplications(); err != nil {
+		return nil, err
+	}
 	genesis.updateDigest()
 	genesis.MeshID = genesis.digest
 	genesis.updateDigest()
@@ -53,6 +56,9 @@ func buildInventory(spec InventorySpec) (_ *inventory, err error) {
 		return nil, err
 	}
 	if err := builder.putAddressSpace(AddressSpaceSpec{spec.AddressSpace, spec.UnguardedPrefixes}); err != nil {
+		return nil, err
+	}
+	if err := builder.createApplications(spec.Applications); err != nil {
 		return nil, err
 	}
 	if err := builder.putAllSettings(spec.Settings); err != nil {

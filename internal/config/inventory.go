@@ -17,16 +17,17 @@ const ReplicaCount = wire.ReplicaCount
 // inventory is the part of a Config that policy edits do not change. In each
 // slice that is indexed by ID, the entry with ID n is at index n-1.
 type inventory struct {
-	regions     []string       // by RegionID
-	networks    []string       // by NetworkID
-	carriers    []carrier      // by CarrierID
-	sites       []*Site        // by SiteID; nil if revoked
-	services    []*Service     // by ServiceID; nil if deleted
-	segments    []segmentEntry // by SegmentID
-	replicas    []mesh.SiteID  // fixed by version 1
-	operators   []OperatorSpec
-	revokedKeys []PublicKey
-	settings    map[string]ScopedSettings // by the scope's key
+	regions      []string       // by RegionID
+	networks     []string       // by NetworkID
+	carriers     []carrier      // by CarrierID
+	sites        []*Site        // by SiteID; nil if revoked
+	services     []*Service     // by ServiceID; nil if deleted
+	segments     []segmentEntry // by SegmentID
+	applications *policy.Applications
+	replicas     []mesh.SiteID // fixed by version 1
+	operators    []OperatorSpec
+	revokedKeys  []PublicKey
+	settings     map[string]ScopedSettings // by the scope's key
 	// Both lists are sorted. See removed_prefixes.go.
 	removedPrefixes, releasedPrefixes []netip.Prefix
 	addressSpace                      addressSpace

@@ -41,6 +41,7 @@ var specTypes = map[Kind]reflect.Type{
 	KindPolicy: reflect.TypeFor[policy.Spec](), KindSite: reflect.TypeFor[SiteSpec](), KindService: reflect.TypeFor[ServiceSpec](),
 	KindOperator: reflect.TypeFor[OperatorSpec](), KindCarrier: reflect.TypeFor[CarrierSpec](), KindMesh: reflect.TypeFor[meshSpec](),
 	KindAddressSpace: reflect.TypeFor[AddressSpaceSpec](), KindSettings: reflect.TypeFor[Settings](),
+	KindApplication: reflect.TypeFor[policy.ApplicationSpec](),
 }
 
 // CheckSupported returns an error that wraps ErrUnsupportedLevel if l exceeds MaxFeatureLevel.

@@ -82,7 +82,7 @@ func (r *reverter) restrictOperation(operation Operation) (Operation, bool) {
 	current := r.lookup.listFields(operation)
 	switch {
 	case operation.Action == ActionCreate && operation.Kind != KindPolicy && operation.Kind != KindService && operation.Kind != KindSegment &&
-		!createsPlannedSite(operation):
+		operation.Kind != KindApplication && !createsPlannedSite(operation):
 		r.omit(operation, "it was revoked or removed, and a revert never restores a key")
 	case operation.Kind == KindOperator: // the signer could not tell such an operation from one that the gateway made up
 		r.omit(operation, "a rollback or a revert never changes an operator; use 'pathmesh operator'")

@@ -63,6 +63,9 @@ func (d *snapshotDecoder) readConfig() (_ *Config, err error) {
 	if decoded.inventory, err = d.builder.build(); err != nil {
 		return nil, err
 	}
+	if err := decoded.bindApplications(); err != nil {
+		return nil, err
+	}
 	decoded.unconfirmed = d.unconfirmed
 	decoded.updateDigest()
 	return decoded, nil

@@ -38,6 +38,8 @@ const (
 	extensionClusters = 22
 	// extensionTokenGenerations is a list of: site ID, token generation.
 	extensionTokenGenerations = 30
+	// extensionApplications is a JSON list, as a string.
+	extensionApplications = 40
 	// extensionSettings is a list of: scope, list of (path, value).
 	extensionSettings = 50
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
@@ -66,7 +68,8 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
 	data = v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
-	return v.appendSettings(v.appendTokenGenerations(v.appendClusters(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data))))))
+	data = v.appendClusters(v.appendSegments(v.appendSiteRouting(v.appendAddressSpace(data))))
+	return v.appendSettings(v.appendApplications(v.appendTokenGenerations(data)))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -126,6 +129,8 @@ func (d *snapshotDecoder) readExtensions() {
 			readList(d, len(d.builder.sites), d.readClusterMember)
 		case extensionTokenGenerations:
 			readList(d, len(d.builder.sites), d.readTokenGeneration)
+		case extensionApplications:
+			d.readApplications()
 		case extensionSettings:
 			readList(d, 1+len(d.builder.regions)+len(d.builder.sites), d.readScopedSettings)
 		case extensionUnconfirmedEdits:

@@ -12,12 +12,13 @@ import (
 
 // InventorySpec is the inventory as written in a file.
 type InventorySpec struct {
-	Carriers  []CarrierSpec  `json:"carriers"`
-	Segments  []string       `json:"segments,omitempty"`
-	Sites     []SiteSpec     `json:"sites"`
-	Services  []ServiceSpec  `json:"services,omitempty"`
-	Replicas  []string       `json:"replicas"` // site names
-	Operators []OperatorSpec `json:"operators"`
+	Carriers     []CarrierSpec            `json:"carriers"`
+	Segments     []string                 `json:"segments,omitempty"`
+	Sites        []SiteSpec               `json:"sites"`
+	Services     []ServiceSpec            `json:"services,omitempty"`
+	Replicas     []string                 `json:"replicas"` // site names
+	Operators    []OperatorSpec           `json:"operators"`
+	Applications []policy.ApplicationSpec `json:"applications,omitempty"`
 	// Settings is nil if the file omits it.
 	Settings *SettingsSpec `json:"settings,omitempty"`
 	// See AddressSpaceSpec for these two.

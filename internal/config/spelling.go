@@ -116,6 +116,8 @@ func (s *Speller) RespellOperation(operation Operation) Operation {
 		switch strings.ToLower(change.Path) {
 		case serviceSitesPath, "gateway_of":
 			change.Value = s.respellList(KindSite, change.Value)
+		case "domains":
+			change.Value = respellDomains(change.Value)
 		case "regions":
 			change.Value = s.respellList(namespaceRegion, change.Value)
 		}

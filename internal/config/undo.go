@@ -29,6 +29,7 @@ func NewUndo(previous, next *Config) Undo {
 		operations = append(operations, Operation{Action: ActionReorder, Kind: KindPolicy, Order: order, PreviousOrder: order})
 	}
 	if !next.SharesInventory(previous) {
+		operations = append(operations, diffApplications(next.inventory, previous.inventory)...)
 		operations = append(operations, diffSegments(next.inventory, previous.inventory)...)
 		operations = append(operations, diffEntries(KindSite, next.sites, previous.sites, next.ExportSite, previous.ExportSite)...)
 		operations = append(
@@ -43,7 +44,8 @@ func NewUndo(previous, next *Config) Undo {
 
 // HasUndo reports whether an Undo covers the entries of kind k. The others, such as carriers, only ever accumulate.
 func (k Kind) HasUndo() bool {
-	return k == KindPolicy || k == KindSegment || k == KindSite || k == KindService || k == KindOperator || k == KindAddressSpace || k == KindSettings
+	return k == KindPolicy || k == KindSegment || k == KindSite || k == KindService || k == KindOperator || k == KindAddressSpace ||
+		k == KindSettings || k == KindApplication
 }
 
 // namedSpec is the file form of an inventory entry.

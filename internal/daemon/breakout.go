@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/breakoutcontrol"
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -13,9 +14,9 @@ import (
 )
 
 // createBreakout creates the controller of Internet breakout, which does nothing until startBreakout.
-func (d *daemon) createBreakout() *breakoutcontrol.Controller {
+func (d *daemon) createBreakout(names config.LearnedNames) *breakoutcontrol.Controller {
 	d.breakout = breakoutcontrol.New(breakoutcontrol.Options{
-		Site: d.site, Logger: d.logger, SetProblem: func(err error) { d.problems.SetProblem(readiness.CauseBreakout, err) },
+		Site: d.site, Names: names, Logger: d.logger, SetProblem: func(err error) { d.problems.SetProblem(readiness.CauseBreakout, err) },
 		PublishEvents: func(events []flow.Event) {
 			d.loop.Post(func(mesh.Time, *gateway.Gateway) {
 				for _, event := range events {

@@ -16,8 +16,10 @@ import (
 // startRouteInstaller installs the kernel's routes, and maintains them once the tasks run.
 // It returns an observer that must receive the state of every peer.
 func (d *daemon) startRouteInstaller(repairDevice func() error) (transport.PeerObserver, error) {
+	watcher, names := d.startNameLearning()
 	installer, err := kernelroute.NewInstaller(d.getRouteOptions(), kernelroute.Handlers{
-		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store, SetBreakout: d.createBreakout().SetBreakout,
+		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store,
+		SetBreakout: d.createBreakout(names).SetBreakout, SetApplications: watcher.SetInput,
 	}, d.genesis)
 	if err != nil {
 		return nil, err

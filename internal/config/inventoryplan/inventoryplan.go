@@ -34,6 +34,7 @@ func exportWithKeys(current *config.Config) config.InventorySpec {
 		// A list that is not nil tells an empty address space from an omitted one.
 		AddressSpace: append([]netip.Prefix{}, addressSpace.AddressSpace...), UnguardedPrefixes: addressSpace.UnguardedPrefixes,
 	}
+	spec.Applications = current.ExportApplications()
 	spec.Segments = current.ListSegmentNames(slices.Collect(current.Segments()))
 	if len(current.ListSettings()) > 0 {
 		spec.Settings = current.ExportSettings()
@@ -144,6 +145,7 @@ func diffInventories(current *config.Config, desired config.InventorySpec, prune
 	sites := slices.SortedStableFunc(slices.Values(desired.Sites), func(a, b config.SiteSpec) int { return rankSite(a) - rankSite(b) })
 	diffEntries(d, config.KindCarrier, existing.Carriers, desired.Carriers, func(spec config.CarrierSpec) string { return spec.Name })
 	diffEntries(d, config.KindSegment, current.ExportSegments(), desired.ListSegmentSpecs(), func(spec config.SegmentSpec) string { return spec.Name })
+	diffEntries(d, config.KindApplication, existing.Applications, desired.Applications, func(spec policy.ApplicationSpec) string { return spec.Name })
 	diffEntries(d, config.KindSite, existing.Sites, sites, func(spec config.SiteSpec) string { return spec.Name })
 	diffEntries(d, config.KindService, existing.Services, desired.Services, func(spec config.ServiceSpec) string { return spec.Name })
 	diffEntries(d, config.KindOperator, existing.Operators, desired.Operators, func(spec config.OperatorSpec) string { return spec.Name })
@@ -209,7 +211,7 @@ func diffEntries[Spec any](d *difference, kind config.Kind, existing, desired []
 	for _, spec := range existing {
 		switch name := getName(spec); {
 		case isDesired[policy.FoldName(name)] || kind == config.KindCarrier: // carriers are permanent
-		case d.prune && (kind == config.KindService || kind == config.KindSegment): // it has no key
+		case d.prune && (kind == config.KindService || kind == config.KindSegment || kind == config.KindApplication): // it has no key
 			d.removals = append(d.removals, config.Operation{Action: config.ActionDelete, Kind: kind, Name: name})
 		case d.prune:
 			d.removals = append(d.removals, config.Operation{Action: config.ActionRemove, Kind: kind, Name: name})

@@ -50,7 +50,7 @@ func (s *Set) FindDenial(origin Origin, tuple FiveTuple) *Policy {
 	if !s.hasDenials {
 		return nil
 	}
-	if first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, rowWithoutDSCP)]; first.Denies {
+	if first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, rowWithoutDSCP, &noApplications)]; first.Denies {
 		return first
 	}
 	return nil

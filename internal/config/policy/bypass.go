@@ -15,7 +15,8 @@ func (s *Set) ListBypasses(origins []Origin) []Bypass {
 		return nil
 	}
 	var bypasses []Bypass
-	rules := convertRules(s.policies[:len(s.policies)-1])
+	isListed := map[Bypass]bool{}
+	rules := convertRules(s.expandApplications(s.policies[:len(s.policies)-1]))
 	for index := range rules {
 		denial := &rules[index]
 		if !denial.policy.Denies {
@@ -25,7 +26,9 @@ func (s *Set) ListBypasses(origins []Origin) []Bypass {
 		for _, earlier := range rules[:index] {
 			if !earlier.policy.Denies && !earlier.matchesDSCP() && earlier.overlaps(denial) && !earlier.isExceptionTo(denial) &&
 				(!earlier.policy.IsScoped() || slices.ContainsFunc(scope, earlier.policy.AppliesAt)) {
-				bypasses = append(bypasses, Bypass{Allowing: earlier.policy.Name, Denying: denial.policy.Name})
+				if bypass := (Bypass{Allowing: earlier.policy.Name, Denying: denial.policy.Name}); !isListed[bypass] {
+					bypasses, isListed[bypass] = append(bypasses, bypass), true
+				}
 			}
 		}
 	}

@@ -20,12 +20,16 @@ type classifier struct {
 	bySourceAddress, byDestinationAddress prefixIndex
 	byOrigin                              scopeIndex
 	bySegment                             segmentIndex
+	byApplication                         applicationIndex
 }
 
 // rowWithoutDSCP is the row of classifier.byDSCP that holds the rules without a dscp field.
 const rowWithoutDSCP = int(MaxDSCP) + 1
 
-func newClassifier(policies []*Policy) *classifier {
+// noApplications is the learned set of an address that no DNS answer has named.
+var noApplications ApplicationSet
+
+func newClassifier(policies []*Policy, applications *Applications) *classifier {
 	c := &classifier{defaultIndex: len(policies) - 1}
 	var rules []*MatchSpec
 	var specs []*Spec
@@ -38,6 +42,7 @@ func newClassifier(policies []*Policy) *classifier {
 	c.byProtocol = newCodeTable(rules, maxProtocol, (*MatchSpec).AcceptsProtocol)
 	c.byDSCP = newCodeTable(rules, DSCP(rowWithoutDSCP), (*MatchSpec).acceptsDSCP)
 	c.byOrigin, c.bySegment = newScopeIndex(specs), newSegmentIndex(rules)
+	c.byApplication = newApplicationIndex(policies, c.policyIndexes, applications)
 	c.bySourcePort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.SourcePorts })
 	c.byDestinationPort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.DestinationPorts })
 	c.bySourceAddress = newPrefixIndex(rules, func(rule *MatchSpec) []netip.Prefix { return rule.SourcePrefixes })
@@ -56,7 +61,7 @@ func (m *MatchSpec) acceptsDSCP(dscp DSCP) bool {
 	return m.DSCP == nil || slices.Contains(m.DSCP, dscp)
 }
 
-func (c *classifier) findFirstMatch(origin *Origin, tuple *FiveTuple, dscpRow int) (policyIndex int) {
+func (c *classifier) findFirstMatch(origin *Origin, tuple *FiveTuple, dscpRow int, learned *ApplicationSet) (policyIndex int) {
 	protocolRules, dscpRules := c.byProtocol.getRow(int(tuple.Protocol)), c.byDSCP.getRow(dscpRow)
 	sourcePortRules := c.bySourcePort.findRules(tuple.Source.Port())
 	destinationPortRules := c.byDestinationPort.findRules(tuple.Destination.Port())
@@ -72,6 +77,9 @@ func (c *classifier) findFirstMatch(origin *Origin, tuple *FiveTuple, dscpRow in
 		}
 		if word&^c.bySegment.wildcardRules[index] != 0 {
 			word = c.bySegment.selectRules(origin, index, word)
+		}
+		if word&c.byApplication.restrictedRules[index] != 0 {
+			word = c.byApplication.selectRules(tuple, learned, index, word)
 		}
 		if word != 0 {
 			return c.policyIndexes[index*64+bits.TrailingZeros64(word)]

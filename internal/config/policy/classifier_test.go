@@ -65,7 +65,7 @@ func drawList[T any](g headerGenerator, draw func() T) (list []T) {
 func (g headerGenerator) drawRule() *MatchSpec {
 	return &MatchSpec{
 		drawList(g, g.drawProtocol), drawList(g, g.drawRange), drawList(g, g.drawRange),
-		drawList(g, g.drawPrefix), drawList(g, g.drawPrefix), drawList(g, g.drawDSCP), drawList(g, g.drawSegment),
+		drawList(g, g.drawPrefix), drawList(g, g.drawPrefix), drawList(g, g.drawDSCP), drawList(g, g.drawSegment), nil,
 	}
 }
 

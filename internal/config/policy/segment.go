@@ -17,12 +17,14 @@ const (
 )
 
 // ValidateSegmentName is stricter than ValidateName, because the name is a part of field paths and has one spelling in settings files.
-func ValidateSegmentName(name string) error {
+func ValidateSegmentName(name string) error { return validateSimpleName("segment", name) }
+
+func validateSimpleName(kind, name string) error {
 	isExcluded := func(r rune) bool {
 		return !strings.ContainsRune("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_", r)
 	}
 	if name == "" || len(name) > maxSegmentNameLength || strings.ContainsFunc(name, isExcluded) {
-		return fmt.Errorf("invalid segment name %.80q, expected 1 to %d ASCII letters, digits, hyphens or underscores", name, maxSegmentNameLength)
+		return fmt.Errorf("invalid %s name %.80q, expected 1 to %d ASCII letters, digits, hyphens or underscores", kind, name, maxSegmentNameLength)
 	}
 	return nil
 }
@@ -57,7 +59,7 @@ func (s *Spec) validateSegments() error {
 // FindSharedServiceDenial returns the policy that denies a flow to a service of another segment, or nil. The first policy that
 // matches without regard to DSCP must allow shared services. If it merely does not, the result is Isolation.
 func (s *Set) FindSharedServiceDenial(origin Origin, tuple FiveTuple) *Policy {
-	switch first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, rowWithoutDSCP)]; {
+	switch first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, rowWithoutDSCP, &noApplications)]; {
 	case first.spec.AllowSharedServices:
 		return nil
 	case first.Denies:
@@ -71,9 +73,10 @@ var Isolation, _ = Compile(DefaultID, Spec{Name: "segment isolation", Action: Ac
 
 // ListSharedServiceRules returns, in match order, the policies on which FindSharedServiceDenial depends for the flows that
 // origin opens in any segment: those that have a rule without DSCP, up to the last that allows shared services.
+// A policy that matches applications appears once for each.
 func (s *Set) ListSharedServiceRules(origin Origin) (rules []*Policy) {
 	count := 0
-	for _, entry := range s.policies {
+	for _, entry := range s.expandApplications(s.policies) {
 		if entry.spec.Match != nil && entry.spec.Match.DSCP == nil && entry.AppliesAt(origin) {
 			if rules = append(rules, entry); entry.spec.AllowSharedServices {
 				count = len(rules)
@@ -109,12 +112,12 @@ func (i *segmentIndex) selectRules(origin *Origin, wordIndex int, candidates uin
 	return candidates & applicable
 }
 
-// segmentAxis holds, in ascending order, the folded names of the segments of all rules. The index after the last stands for any other.
-type segmentAxis []string
+// nameAxis holds, in ascending order, the folded names that all rules have in one field. The index after the last stands for any other.
+type nameAxis []string
 
-func newSegmentAxis(policies []*Policy) (axis segmentAxis) {
+func newNameAxis(policies []*Policy, listNames func(*Policy) []string) (axis nameAxis) {
 	for _, entry := range policies {
-		for _, name := range entry.ListSegments() {
+		for _, name := range listNames(entry) {
 			axis = append(axis, FoldName(name))
 		}
 	}
@@ -122,7 +125,7 @@ func newSegmentAxis(policies []*Policy) (axis segmentAxis) {
 	return slices.Compact(axis)
 }
 
-func (a segmentAxis) convertNames(names []string) intervalSet {
+func (a nameAxis) convertNames(names []string) intervalSet {
 	if names == nil {
 		return intervalSet{{0, len(a) + 1}}
 	}

@@ -88,7 +88,11 @@ func AssembleSet(policies []*Policy, previous *Set) (*Set, error) {
 		set.setIndex = previous.setIndex
 		return set, nil
 	}
-	set.setIndex = &setIndex{indexByName: map[string]int{}, indexByID: map[ID]int{}, classifier: newClassifier(policies)}
+	var applications *Applications
+	if previous != nil {
+		applications = previous.Applications()
+	}
+	set.setIndex = &setIndex{indexByName: map[string]int{}, indexByID: map[ID]int{}, classifier: newClassifier(policies, applications)}
 	for index, policy := range policies {
 		if set.ByName(policy.Name) != nil || set.ByID(policy.ID) != nil {
 			return nil, fmt.Errorf("policy name %q or ID %d is not unique", policy.Name, policy.ID)
@@ -162,8 +166,13 @@ func (s *Set) ByID(id ID) *Policy {
 
 // Classify returns the policy that denies the flow that origin opens, or else the first that matches it. It does not allocate.
 func (s *Set) Classify(origin Origin, tuple FiveTuple, dscp DSCP) *Policy {
-	first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, int(dscp&MaxDSCP))]
-	if s.hasDenials && first.spec.Match != nil && first.spec.Match.DSCP != nil {
+	return s.ClassifyLearned(origin, tuple, dscp, &noApplications)
+}
+
+// ClassifyLearned is Classify for a flow whose destination is an address of a domain of the applications in learned.
+func (s *Set) ClassifyLearned(origin Origin, tuple FiveTuple, dscp DSCP, learned *ApplicationSet) *Policy {
+	first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, int(dscp&MaxDSCP), learned)]
+	if s.hasDenials && first.spec.Match != nil && (first.spec.Match.DSCP != nil || first.spec.Match.Applications != nil) {
 		return cmp.Or(s.FindDenial(origin, tuple), first)
 	}
 	return first

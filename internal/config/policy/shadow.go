@@ -77,8 +77,9 @@ func MatchesSubset(a, b *Policy) bool {
 }
 
 // box is a set of flows of one address family: the product of its destination ports, DSCPs, protocols, destination addresses,
-// source addresses, source ports and segments. The fields that most often tell two rules apart come first.
-type box [7]intervalSet
+// source addresses, source ports, segments and applications. Different applications count as disjoint, so no rule is wrongly shadowed.
+// The fields that most often tell two rules apart come first.
+type box [8]intervalSet
 
 func (b *box) isEmpty() bool {
 	return slices.ContainsFunc(b[:], func(set intervalSet) bool { return len(set) == 0 })
@@ -183,7 +184,8 @@ func convertCodes[Code ~uint8](match *MatchSpec, maxCode Code, accepts func(*Mat
 func convertRules(policies []*Policy) []rule {
 	policies = slices.DeleteFunc(slices.Clone(policies), func(entry *Policy) bool { return entry.spec.Match == nil })
 	axes := [2]addressAxis{newAddressAxis(netip.IPv4Unspecified(), policies), newAddressAxis(netip.IPv6Unspecified(), policies)}
-	rules, segments := make([]rule, len(policies)), newSegmentAxis(policies)
+	rules := make([]rule, len(policies))
+	segments, applications := newNameAxis(policies, (*Policy).ListSegments), newNameAxis(policies, (*Policy).ListApplications)
 	for index, entry := range policies {
 		match := entry.spec.Match
 		dscps := convertCodes(match, MaxDSCP, (*MatchSpec).acceptsDSCP)
@@ -193,7 +195,7 @@ func convertRules(policies []*Policy) []rule {
 			rules[index].boxes[family] = box{
 				convertPorts(match.DestinationPorts), dscps, protocols,
 				axis.convertPrefixes(match.DestinationPrefixes), axis.convertPrefixes(match.SourcePrefixes), convertPorts(match.SourcePorts),
-				segments.convertNames(match.Segments),
+				segments.convertNames(match.Segments), applications.convertNames(match.Applications),
 			}
 		}
 	}

@@ -38,6 +38,7 @@ type MatchSpec struct {
 	DestinationPrefixes []netip.Prefix `json:"dst_prefixes,omitempty"`
 	DSCP                []DSCP         `json:"dscp,omitempty"`
 	Segments            []string       `json:"segments,omitempty" level:"5"`
+	Applications        []string       `json:"applications,omitempty" level:"5"`
 }
 
 // SLASpec holds the optional limits of a policy.

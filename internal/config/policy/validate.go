@@ -119,6 +119,7 @@ func (m *MatchSpec) validate() error {
 		return yamlfile.Errorf("dscp", "value %v exceeds the maximum of %v", slices.Max(m.DSCP), MaxDSCP)
 	}
 	return cmp.Or(
+		validateNames("applications", m.Applications),
 		rejectEmptyList("protocols", m.Protocols), rejectEmptyList("dscp", m.DSCP),
 		rejectEmptyList("src_ports", m.SourcePorts), rejectEmptyList("dst_ports", m.DestinationPorts),
 		rejectEmptyList("src_prefixes", m.SourcePrefixes), rejectEmptyList("dst_prefixes", m.DestinationPrefixes),
@@ -132,7 +133,7 @@ func (m *MatchSpec) countEntries() int {
 	if m == nil {
 		return 0
 	}
-	return len(m.Segments) + len(m.Protocols) + len(m.DSCP) + len(m.SourcePorts) + len(m.DestinationPorts) +
+	return len(m.Segments) + len(m.Applications) + len(m.Protocols) + len(m.DSCP) + len(m.SourcePorts) + len(m.DestinationPorts) +
 		len(m.SourcePrefixes) + len(m.DestinationPrefixes)
 }
 

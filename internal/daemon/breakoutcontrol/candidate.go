@@ -45,7 +45,8 @@ func (c *Controller) runDecisions(queue *nfqueue.Queue) {
 
 // classifyConnection sets the policy of connection under active, and returns it.
 func (c *Controller) classifyConnection(active *config.Config, connection *breakout.Connection) *policy.Policy {
-	selected := active.ClassifyInSegment(connection.Key.Segment, c.options.Site, flow.TupleKey(connection.Key).FiveTuple(), connection.DSCP)
+	tuple := flow.TupleKey(connection.Key).FiveTuple()
+	selected := active.ClassifyByNames(connection.Key.Segment, c.options.Site, tuple, connection.DSCP, c.options.Names)
 	connection.Policy, connection.Priority, connection.PolicyVersion = selected.ID, uint8(selected.Priority), active.Version
 	return selected
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -36,6 +37,7 @@ const (
 // Options configures a Controller.
 type Options struct {
 	Site   mesh.SiteID
+	Names  config.LearnedNames
 	Logger *slog.Logger
 	// SetProblem receives why breakout cannot work, or nil.
 	SetProblem func(err error)

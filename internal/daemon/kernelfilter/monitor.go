@@ -206,7 +206,7 @@ func (t *Table) newForwardError(f *family, suspects ...*nftables.Chain) error {
 func listForeignChains(chains []*nftables.Chain, f *family, hook *nftables.ChainHook) (selected []*nftables.Chain) {
 	for _, chain := range chains {
 		isOfFamily := chain.Table.Family == f.tableFamily || chain.Table.Family == nftables.TableFamilyINet
-		isOwn := chain.Table.Name == ownTable.Name || chain.Table.Name == lockedTable.Name || chain.Table.Name == breakoutTable.Name
+		isOwn := chain.Table.Name == ownTable.Name || strings.HasPrefix(chain.Table.Name, lockedTable.Name)
 		if isOfFamily && !isOwn && chain.Hooknum != nil && *chain.Hooknum == *hook {
 			selected = append(selected, chain)
 		}

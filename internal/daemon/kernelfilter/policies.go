@@ -28,8 +28,8 @@ type compiledRule struct {
 
 // compilePolicies returns the rules of policies in their order. None of them may match by DSCP.
 func (b *rulesetBuilder) compilePolicies(policies []*policy.Policy) (rules []compiledRule) {
-	for _, entry := range policies {
-		match, name := entry.Spec().Match, fmt.Sprint("policy_", entry.ID)
+	for index, entry := range policies {
+		match, name := entry.Spec().Match, fmt.Sprint("rule_", index)
 		ports := slices.Concat(
 			b.addPortMatch(name+"_src_ports", expr.CtKeyPROTOSRC, match.SourcePorts),
 			b.addPortMatch(name+"_dst_ports", expr.CtKeyPROTODST, match.DestinationPorts))

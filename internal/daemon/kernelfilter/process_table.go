@@ -12,7 +12,9 @@ import (
 // The numbers of the netfilter queues that the gateway reads.
 const (
 	// CandidateQueue gets the first packet of each connection that may break out.
-	CandidateQueue   uint16 = 7470
+	CandidateQueue uint16 = 7470
+	// DNSQueue gets the answers of the applications' resolvers.
+	DNSQueue         uint16 = 7471
 	firstUplinkQueue uint16 = 7472
 )
 

@@ -8,6 +8,7 @@
 //	segment.go  the rules that keep segments apart, and shared_service.go those that join them
 //	breakout.go the rules for connections that leave directly, whose packets breakout_table.go passes to the process
 //	policies.go policies as rules, for the shared services
+//	dns_table.go passes DNS answers to the process
 //	table.go    installs and removes the table, and a copy that other programs cannot change
 //	digest.go   tells whether another program has changed a table
 //	monitor.go  reads its counters, which show what the host's own firewall does to the mesh's packets

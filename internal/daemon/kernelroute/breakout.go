@@ -20,7 +20,7 @@ const priorityBreakout = prioritySegmentTunnelPort - 1
 type Breakout struct {
 	Config *config.Config
 	kernelfilter.BreakoutSpec
-	// SegmentByLink holds the LANs of those segments by the indexes of their interfaces.
+	// SegmentByLink holds the segment of each LAN by the index of its interface.
 	SegmentByLink map[int]mesh.SegmentID
 	Plan          breakout.Plan
 }
@@ -29,7 +29,7 @@ type Breakout struct {
 func (p *segmentPlanner) selectBreakoutSegments() {
 	site := p.config.Site(p.site)
 	rules := p.config.Policies.ListBreakoutPolicies(site.Origin())
-	selected := Breakout{Config: p.config, SegmentByLink: make(map[int]mesh.SegmentID)}
+	selected := Breakout{Config: p.config, SegmentByLink: p.segmentByLink}
 	for _, id := range p.config.ListSiteSegments(p.site) {
 		lanNames, name := p.host.lanNames, p.config.SegmentName(id)
 		if segment := p.findSegment(id); segment != nil {
@@ -40,11 +40,6 @@ func (p *segmentPlanner) selectBreakoutSegments() {
 			continue
 		}
 		p.filter.Breakout.Segments = append(p.filter.Breakout.Segments, id)
-		for _, lanName := range lanNames {
-			if link, exists := p.host.wholeHost.findLink(lanName); exists {
-				selected.SegmentByLink[link.Index] = id
-			}
-		}
 		for _, entry := range rules {
 			if breaksOut(entry) && !slices.Contains(selected.Plan.Policies, entry) {
 				selected.Plan.Policies = append(selected.Plan.Policies, entry)

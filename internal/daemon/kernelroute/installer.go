@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
@@ -55,7 +56,9 @@ type Handlers struct {
 	SetDelivery  func(delivery *Delivery)
 	// SetBreakout may be nil.
 	SetBreakout func(Breakout)
-	SetProblem  func(cause readiness.Cause, err error)
+	// SetApplications gets the segment of each LAN by the index of its interface. It may be nil.
+	SetApplications func(applications *policy.Applications, segmentByLink map[int]mesh.SegmentID)
+	SetProblem      func(cause readiness.Cause, err error)
 }
 
 // Installer keeps the kernel's rules and routes, and the guard file, in step with the configuration and the host.
@@ -320,6 +323,9 @@ func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, 
 	delivery := result.host.describeDelivery(result.config, result.guard.Inventory)
 	planner.extendDelivery(delivery)
 	i.handlers.SetDelivery(delivery)
+	if i.handlers.SetApplications != nil {
+		i.handlers.SetApplications(result.config.Policies.Applications(), planner.segmentByLink)
+	}
 	if i.handlers.SetBreakout != nil {
 		i.handlers.SetBreakout(planner.breakout)
 	}

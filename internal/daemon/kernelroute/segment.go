@@ -134,7 +134,8 @@ type segmentPlanner struct {
 	config          *config.Config
 	site            mesh.SiteID
 	host            *hostState
-	segments        []*segmentState // in ID order
+	segments        []*segmentState        // in ID order
+	segmentByLink   map[int]mesh.SegmentID // of each LAN, by the index of its interface
 	breakout        Breakout
 	announcingSites []*config.Site
 }
@@ -178,8 +179,23 @@ func newSegmentPlanner(input installerInput, site mesh.SiteID, host *hostState, 
 			p.filter.ClosedInterfaces = append(p.filter.ClosedInterfaces, link.Name)
 		}
 	}
+	p.indexLANs()
 	p.selectBreakoutSegments()
 	return p
+}
+
+func (p *segmentPlanner) indexLANs() {
+	p.segmentByLink = make(map[int]mesh.SegmentID)
+	for _, name := range p.host.lanNames {
+		if link, exists := p.host.findLink(name); exists {
+			p.segmentByLink[link.Index] = mesh.DefaultSegment
+		}
+	}
+	for _, segment := range p.segments {
+		for _, link := range segment.lans.links {
+			p.segmentByLink[link.Index] = segment.ID
+		}
+	}
 }
 
 func isLinkScope(prefix netip.Prefix) bool {

@@ -23,6 +23,7 @@ const (
 	CauseAddressOverlap     Cause = "address_overlap"
 	CauseLANUnreachable     Cause = "lan_unreachable"
 	CauseBreakout           Cause = "breakout"
+	CauseApplications       Cause = "applications"
 	CauseDisk               Cause = "disk"
 	CauseGuardFile          Cause = "guard_file"
 	CauseEndpointMismatch   Cause = "endpoint_mismatch"
@@ -34,7 +35,7 @@ const (
 var Causes = []Cause{
 	CauseRevoked, CauseDuplicateKey, CauseForwardingDisabled, CauseStrictRPFilter, CauseAcceptRA, CauseRouteInstallation,
 	CauseLANSetting, CauseForeignRule, CauseHostFirewall,
-	CauseLANUnreachable, CauseAddressOverlap, CauseBreakout,
+	CauseLANUnreachable, CauseAddressOverlap, CauseBreakout, CauseApplications,
 	CauseDisk, CauseGuardFile, CauseEndpointMismatch, CauseCatchingUp, CauseNoPeer,
 }
 

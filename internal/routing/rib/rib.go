@@ -51,6 +51,7 @@ func (o Origin) IsPermitted(active *config.Config, prefix netip.Prefix) bool {
 
 // RIB builds the Table of each segment. Only its method Table is safe for concurrent use.
 type RIB struct {
+	names  *localNames
 	tables atomic.Pointer[tableSet]
 
 	site          mesh.SiteID // 0 selects all segments
@@ -93,7 +94,7 @@ func New(active *config.Config) *RIB { return NewForSite(active, 0) }
 
 // NewForSite is New for the segments that site has. The tables of the others are empty.
 func NewForSite(active *config.Config, site mesh.SiteID) *RIB {
-	r := &RIB{site: site, config: active}
+	r := &RIB{site: site, config: active, names: &localNames{site: site}}
 	r.rebuildTables()
 	return r
 }
@@ -293,6 +294,7 @@ func (r *RIB) rebuildTables() {
 	static := &tableSet{map[mesh.SegmentID]*Table{}, NewStaticSegmentTable(r.config, NoSegment)}
 	for _, segment := range ListSegments(r.config, r.site) {
 		static.bySegment[segment] = NewStaticSegmentTable(r.config, segment)
+		static.bySegment[segment].names = r.names
 	}
 	announcements := r.announcements
 	r.announcements, r.overlaps, r.pending = map[Origin]announcement{}, map[Route][]mesh.SiteID{}, map[mesh.SegmentID][]siteChange{}

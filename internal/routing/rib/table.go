@@ -4,6 +4,7 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -22,7 +23,17 @@ type Table struct {
 	routes          routetrie.Trie
 	learnedServices config.ImplicitServices
 	changes         changeLog
+	names           *localNames // nil in a table that belongs to no RIB
 }
+
+// localNames holds the addresses that the local site has learned. They are not a part of any version.
+type localNames struct {
+	site   mesh.SiteID
+	source atomic.Pointer[config.LearnedNames]
+}
+
+// SetLearnedNames makes the tables of r, present and future, classify the flows that its site opens by names.
+func (r *RIB) SetLearnedNames(names config.LearnedNames) { r.names.source.Store(&names) }
 
 // NewStaticTable returns the table of the default segment without learned routes.
 func NewStaticTable(active *config.Config) *Table {
@@ -34,9 +45,13 @@ func NewStaticSegmentTable(active *config.Config, segment mesh.SegmentID) *Table
 	return &Table{Config: active, Segment: segment, routes: active.SegmentRoutes(segment)}
 }
 
-// Classify is ClassifyInSegment for the table's segment.
+// Classify is ClassifyByNames for the table's segment.
 func (t *Table) Classify(origin mesh.SiteID, tuple policy.FiveTuple, dscp policy.DSCP) *policy.Policy {
-	return t.ClassifyInSegment(t.Segment, origin, tuple, dscp)
+	var names config.LearnedNames
+	if t.names != nil && origin == t.names.site && t.names.source.Load() != nil {
+		names = *t.names.source.Load()
+	}
+	return t.ClassifyByNames(t.Segment, origin, tuple, dscp, names)
 }
 
 // FindDenial is FindDenialInSegment for the table's segment.

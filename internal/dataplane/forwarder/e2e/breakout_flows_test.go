@@ -55,7 +55,7 @@ func TestBreakoutFlowsAreListedExplainedAndRecorded(t *testing.T) {
 	m.underlay.serveEchoAt(&net.UDPAddr{IP: net.ParseIP(internetIPv4), Port: privatePort})
 	call := client.startStream(streamOptions{address: internetIPv4, port: privatePort, size: 100, interval: 50 * time.Millisecond})
 	defer call.stopSending()
-	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* internet +isp > Internet`)
+	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* policy internet\n.* on isp > Internet: no sample broke`)
 	m.failInternet(m.client, "isp")
 	m.waitForOutput("flows --segment cards", `mpls > Internet .*path_failed .*udp`)
 	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* path_failed +isp > Internet.* mpls > Internet`)
@@ -93,6 +93,7 @@ func TestBreakoutDecidesNothingByOldEvidenceOrWithoutItsData(t *testing.T) {
 	m.underlay.runScript("nft flush chain inet faults arrival")
 	m.submitEdit(m.client, "policy set internet priority=2 --allow all")
 	m.restartSite(m.client, os.Kill)
+	m.waitForPing(m.client.host, serverIPv4)
 	m.waitForBreakout()
 	if !isEchoed(moved, "stays", 10, transferTimeout) {
 		t.Error("the connection has ended")
