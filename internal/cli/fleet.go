@@ -93,6 +93,7 @@ func (o fleetOutput) writeFleet(fleet *pathmeshv1.GetFleetResponse) {
 	}
 	o.writeCarriers(fleet.Carriers)
 	o.writePolicies(fleet.Policies)
+	o.writeClusters(fleet.Clusters)
 	writeFleetTable(o, "Unhealthy sites", fleet.UnhealthySites, []string{"SITE", "REGION", "PROBLEMS"},
 		func(site *pathmeshv1.UnhealthySite) []string { return []string{site.Site, site.Region, site.Summary} })
 	writeFleetTable(o, "Sites that did not answer", fleet.UnansweredSites, []string{"SITE", "REGION", "STATE"},
@@ -170,6 +171,24 @@ func (o fleetOutput) writePolicies(policies []*pathmeshv1.PolicySummary) {
 	}
 	writeFleetTable(o, title, policies, []string{"POLICY", "FLOWS", "OUT OF SLA"}, func(policy *pathmeshv1.PolicySummary) []string {
 		return []string{policy.Policy, formatCount(policy.FlowCount), formatCount(policy.OutOfSlaFlowCount)}
+	})
+}
+
+// writeClusters lists those with a member that is not healthy first.
+func (o fleetOutput) writeClusters(clusters []*pathmeshv1.Cluster) {
+	if len(clusters) == 0 {
+		return
+	}
+	countImpaired := func(cluster *pathmeshv1.Cluster) int {
+		return len(slices.DeleteFunc(slices.Clone(cluster.Members), func(member *pathmeshv1.ClusterMember) bool { return member.State == "healthy" }))
+	}
+	clusters = slices.SortedStableFunc(slices.Values(clusters), func(a, b *pathmeshv1.Cluster) int { return countImpaired(b) - countImpaired(a) })
+	writeFleetTable(o, "Sites with several gateways", clusters, []string{"SITE", "GATEWAYS"}, func(cluster *pathmeshv1.Cluster) []string {
+		var members []string
+		for _, member := range cluster.Members {
+			members = append(members, appendQualifier(member.Gateway, member.State, member.State != "healthy"))
+		}
+		return []string{cluster.Site, strings.Join(members, ", ")}
 	})
 }
 

@@ -365,8 +365,10 @@ type GetFleetResponse struct {
 	PlannedSites []string `protobuf:"bytes,14,rep,name=planned_sites,json=plannedSites,proto3" json:"planned_sites,omitempty"`
 	// Ordered by name.
 	UnappliedSettings []*UnappliedSetting `protobuf:"bytes,15,rep,name=unapplied_settings,json=unappliedSettings,proto3" json:"unapplied_settings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sites with several gateways. The other lists count each gateway as a site.
+	Clusters      []*Cluster `protobuf:"bytes,16,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetFleetResponse) Reset() {
@@ -504,6 +506,119 @@ func (x *GetFleetResponse) GetUnappliedSettings() []*UnappliedSetting {
 	return nil
 }
 
+func (x *GetFleetResponse) GetClusters() []*Cluster {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+type Cluster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// In the order of the inventory.
+	Members       []*ClusterMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cluster) Reset() {
+	*x = Cluster{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cluster) ProtoMessage() {}
+
+func (x *Cluster) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
+func (*Cluster) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Cluster) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Cluster) GetMembers() []*ClusterMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type ClusterMember struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// As in SiteHealth, or unanswered or planned.
+	State         string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterMember) Reset() {
+	*x = ClusterMember{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterMember) ProtoMessage() {}
+
+func (x *ClusterMember) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterMember.ProtoReflect.Descriptor instead.
+func (*ClusterMember) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClusterMember) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *ClusterMember) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // A setting of the inventory that is not in effect at some sites, because their files override it or they cannot use its value.
 type UnappliedSetting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -515,7 +630,7 @@ type UnappliedSetting struct {
 
 func (x *UnappliedSetting) Reset() {
 	*x = UnappliedSetting{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +642,7 @@ func (x *UnappliedSetting) String() string {
 func (*UnappliedSetting) ProtoMessage() {}
 
 func (x *UnappliedSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +655,7 @@ func (x *UnappliedSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnappliedSetting.ProtoReflect.Descriptor instead.
 func (*UnappliedSetting) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnappliedSetting) GetName() string {
@@ -585,7 +700,7 @@ type SuspectedFault struct {
 
 func (x *SuspectedFault) Reset() {
 	*x = SuspectedFault{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +712,7 @@ func (x *SuspectedFault) String() string {
 func (*SuspectedFault) ProtoMessage() {}
 
 func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +725,7 @@ func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectedFault.ProtoReflect.Descriptor instead.
 func (*SuspectedFault) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SuspectedFault) GetScope() string {
@@ -697,7 +812,7 @@ type RegionSummary struct {
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +824,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +837,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionSummary) GetRegion() string {
@@ -784,7 +899,7 @@ type CarrierSummary struct {
 
 func (x *CarrierSummary) Reset() {
 	*x = CarrierSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +911,7 @@ func (x *CarrierSummary) String() string {
 func (*CarrierSummary) ProtoMessage() {}
 
 func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +924,7 @@ func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierSummary.ProtoReflect.Descriptor instead.
 func (*CarrierSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CarrierSummary) GetRegion() string {
@@ -901,7 +1016,7 @@ type PolicySummary struct {
 
 func (x *PolicySummary) Reset() {
 	*x = PolicySummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1028,7 @@ func (x *PolicySummary) String() string {
 func (*PolicySummary) ProtoMessage() {}
 
 func (x *PolicySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1041,7 @@ func (x *PolicySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicySummary.ProtoReflect.Descriptor instead.
 func (*PolicySummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PolicySummary) GetPolicy() string {
@@ -963,7 +1078,7 @@ type MeteredSite struct {
 
 func (x *MeteredSite) Reset() {
 	*x = MeteredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1090,7 @@ func (x *MeteredSite) String() string {
 func (*MeteredSite) ProtoMessage() {}
 
 func (x *MeteredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1103,7 @@ func (x *MeteredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeteredSite.ProtoReflect.Descriptor instead.
 func (*MeteredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MeteredSite) GetSite() string {
@@ -1031,7 +1146,7 @@ type SoftwareSummary struct {
 
 func (x *SoftwareSummary) Reset() {
 	*x = SoftwareSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1158,7 @@ func (x *SoftwareSummary) String() string {
 func (*SoftwareSummary) ProtoMessage() {}
 
 func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1171,7 @@ func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoftwareSummary.ProtoReflect.Descriptor instead.
 func (*SoftwareSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SoftwareSummary) GetVersion() uint64 {
@@ -1097,7 +1212,7 @@ type UnhealthySite struct {
 
 func (x *UnhealthySite) Reset() {
 	*x = UnhealthySite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1224,7 @@ func (x *UnhealthySite) String() string {
 func (*UnhealthySite) ProtoMessage() {}
 
 func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1237,7 @@ func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnhealthySite.ProtoReflect.Descriptor instead.
 func (*UnhealthySite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnhealthySite) GetSite() string {
@@ -1182,7 +1297,7 @@ type ImpairedUplink struct {
 
 func (x *ImpairedUplink) Reset() {
 	*x = ImpairedUplink{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1309,7 @@ func (x *ImpairedUplink) String() string {
 func (*ImpairedUplink) ProtoMessage() {}
 
 func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1322,7 @@ func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImpairedUplink.ProtoReflect.Descriptor instead.
 func (*ImpairedUplink) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImpairedUplink) GetName() string {
@@ -1257,7 +1372,7 @@ type UnansweredSite struct {
 
 func (x *UnansweredSite) Reset() {
 	*x = UnansweredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1384,7 @@ func (x *UnansweredSite) String() string {
 func (*UnansweredSite) ProtoMessage() {}
 
 func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1397,7 @@ func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnansweredSite.ProtoReflect.Descriptor instead.
 func (*UnansweredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnansweredSite) GetSite() string {
@@ -1334,7 +1449,7 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\asummary\x18\x05 \x01(\tR\asummary\x12\x1d\n" +
 	"\n" +
 	"flow_count\x18\x06 \x01(\rR\tflowCount\x12\"\n" +
-	"\rflow_rate_bps\x18\a \x01(\x04R\vflowRateBps\"\x98\x06\n" +
+	"\rflow_rate_bps\x18\a \x01(\x04R\vflowRateBps\"\xca\x06\n" +
 	"\x10GetFleetResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x01R\n" +
@@ -1353,7 +1468,14 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\x10unanswered_sites\x18\f \x03(\v2\x1b.pathmesh.v1.UnansweredSiteR\x0funansweredSites\x12+\n" +
 	"\x11failed_collectors\x18\r \x03(\tR\x10failedCollectors\x12#\n" +
 	"\rplanned_sites\x18\x0e \x03(\tR\fplannedSites\x12L\n" +
-	"\x12unapplied_settings\x18\x0f \x03(\v2\x1d.pathmesh.v1.UnappliedSettingR\x11unappliedSettings\"<\n" +
+	"\x12unapplied_settings\x18\x0f \x03(\v2\x1d.pathmesh.v1.UnappliedSettingR\x11unappliedSettings\x120\n" +
+	"\bclusters\x18\x10 \x03(\v2\x14.pathmesh.v1.ClusterR\bclusters\"S\n" +
+	"\aCluster\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
+	"\amembers\x18\x02 \x03(\v2\x1a.pathmesh.v1.ClusterMemberR\amembers\"?\n" +
+	"\rClusterMember\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"<\n" +
 	"\x10UnappliedSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbe\x02\n" +
@@ -1442,7 +1564,7 @@ func file_pathmesh_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_fleet_proto_rawDescData
 }
 
-var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_pathmesh_v1_fleet_proto_goTypes = []any{
 	(*GetFleetRequest)(nil),       // 0: pathmesh.v1.GetFleetRequest
 	(*GetSiteHealthRequest)(nil),  // 1: pathmesh.v1.GetSiteHealthRequest
@@ -1450,44 +1572,48 @@ var file_pathmesh_v1_fleet_proto_goTypes = []any{
 	(*SiteHealth)(nil),            // 3: pathmesh.v1.SiteHealth
 	(*UplinkHealth)(nil),          // 4: pathmesh.v1.UplinkHealth
 	(*GetFleetResponse)(nil),      // 5: pathmesh.v1.GetFleetResponse
-	(*UnappliedSetting)(nil),      // 6: pathmesh.v1.UnappliedSetting
-	(*SuspectedFault)(nil),        // 7: pathmesh.v1.SuspectedFault
-	(*RegionSummary)(nil),         // 8: pathmesh.v1.RegionSummary
-	(*CarrierSummary)(nil),        // 9: pathmesh.v1.CarrierSummary
-	(*PolicySummary)(nil),         // 10: pathmesh.v1.PolicySummary
-	(*MeteredSite)(nil),           // 11: pathmesh.v1.MeteredSite
-	(*SoftwareSummary)(nil),       // 12: pathmesh.v1.SoftwareSummary
-	(*UnhealthySite)(nil),         // 13: pathmesh.v1.UnhealthySite
-	(*ImpairedUplink)(nil),        // 14: pathmesh.v1.ImpairedUplink
-	(*UnansweredSite)(nil),        // 15: pathmesh.v1.UnansweredSite
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*GetHistoryResponse)(nil),    // 17: pathmesh.v1.GetHistoryResponse
+	(*Cluster)(nil),               // 6: pathmesh.v1.Cluster
+	(*ClusterMember)(nil),         // 7: pathmesh.v1.ClusterMember
+	(*UnappliedSetting)(nil),      // 8: pathmesh.v1.UnappliedSetting
+	(*SuspectedFault)(nil),        // 9: pathmesh.v1.SuspectedFault
+	(*RegionSummary)(nil),         // 10: pathmesh.v1.RegionSummary
+	(*CarrierSummary)(nil),        // 11: pathmesh.v1.CarrierSummary
+	(*PolicySummary)(nil),         // 12: pathmesh.v1.PolicySummary
+	(*MeteredSite)(nil),           // 13: pathmesh.v1.MeteredSite
+	(*SoftwareSummary)(nil),       // 14: pathmesh.v1.SoftwareSummary
+	(*UnhealthySite)(nil),         // 15: pathmesh.v1.UnhealthySite
+	(*ImpairedUplink)(nil),        // 16: pathmesh.v1.ImpairedUplink
+	(*UnansweredSite)(nil),        // 17: pathmesh.v1.UnansweredSite
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*GetHistoryResponse)(nil),    // 19: pathmesh.v1.GetHistoryResponse
 }
 var file_pathmesh_v1_fleet_proto_depIdxs = []int32{
-	16, // 0: pathmesh.v1.GetSiteHistoryRequest.start_time:type_name -> google.protobuf.Timestamp
-	16, // 1: pathmesh.v1.GetSiteHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
+	18, // 0: pathmesh.v1.GetSiteHistoryRequest.start_time:type_name -> google.protobuf.Timestamp
+	18, // 1: pathmesh.v1.GetSiteHistoryRequest.end_time:type_name -> google.protobuf.Timestamp
 	4,  // 2: pathmesh.v1.SiteHealth.uplinks:type_name -> pathmesh.v1.UplinkHealth
-	7,  // 3: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
-	8,  // 4: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
-	9,  // 5: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
-	10, // 6: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
-	11, // 7: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
-	12, // 8: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
-	13, // 9: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
-	15, // 10: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
-	6,  // 11: pathmesh.v1.GetFleetResponse.unapplied_settings:type_name -> pathmesh.v1.UnappliedSetting
-	14, // 12: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
-	0,  // 13: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
-	1,  // 14: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
-	2,  // 15: pathmesh.v1.FleetService.GetSiteHistory:input_type -> pathmesh.v1.GetSiteHistoryRequest
-	5,  // 16: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
-	3,  // 17: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
-	17, // 18: pathmesh.v1.FleetService.GetSiteHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 3: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
+	10, // 4: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
+	11, // 5: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
+	12, // 6: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
+	13, // 7: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
+	14, // 8: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
+	15, // 9: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
+	17, // 10: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
+	8,  // 11: pathmesh.v1.GetFleetResponse.unapplied_settings:type_name -> pathmesh.v1.UnappliedSetting
+	6,  // 12: pathmesh.v1.GetFleetResponse.clusters:type_name -> pathmesh.v1.Cluster
+	7,  // 13: pathmesh.v1.Cluster.members:type_name -> pathmesh.v1.ClusterMember
+	16, // 14: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
+	0,  // 15: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
+	1,  // 16: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
+	2,  // 17: pathmesh.v1.FleetService.GetSiteHistory:input_type -> pathmesh.v1.GetSiteHistoryRequest
+	5,  // 18: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
+	3,  // 19: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
+	19, // 20: pathmesh.v1.FleetService.GetSiteHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_fleet_proto_init() }
@@ -1502,7 +1628,7 @@ func file_pathmesh_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_fleet_proto_rawDesc), len(file_pathmesh_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -52,6 +52,7 @@ func Encode(localSite mesh.SiteID, result *query.Fleet) *pathmeshv1.GetFleetResp
 	}
 	response.UnhealthySites, response.MeteredSites = e.encodeUnhealthySites(), e.encodeMeteredSites()
 	response.Regions, response.Carriers = e.encodeRegions(response.UnhealthySites), e.encodeCarriers(faults)
+	response.Clusters = e.encodeClusters(response.UnhealthySites)
 	response.Policies, response.Software = e.encodePolicies(), e.encodeSoftware()
 	for _, name := range slices.Sorted(maps.Keys(e.summary.UnappliedSettings)) {
 		setting := &pathmeshv1.UnappliedSetting{Name: name, Sites: e.listSiteNames(e.summary.UnappliedSettings[name])}

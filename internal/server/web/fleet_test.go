@@ -34,6 +34,10 @@ func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pa
 		}
 		fleet.UnhealthySites[0].NotReadyCauses = f.status.NotReadyCauses
 		fleet.UnansweredSites = []*pathmeshv1.UnansweredSite{{Site: "west-4", Region: "west"}}
+		fleet.Clusters = []*pathmeshv1.Cluster{
+			{Site: "east-1", Members: []*pathmeshv1.ClusterMember{{Gateway: "east-1", State: "healthy"}, {Gateway: "east-2", State: "healthy"}}},
+			{Site: "west-3", Members: []*pathmeshv1.ClusterMember{{Gateway: "west-3", State: "healthy"}, {Gateway: markupName, State: "unanswered"}}},
+		}
 		fleet.MeteredSites = []*pathmeshv1.MeteredSite{{Site: "west-1", FlowRateBps: 1e6}, {Site: "west-2", FlowRateBps: 5e5}}
 	}
 	return fleet, f.err
@@ -54,12 +58,13 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 	page.Click("#refresh")
 	page.WaitUntil(`document.querySelector("#health.bad")`)
 	for selector, expected := range map[string][]string{
-		"#faults li":                 {"Carrier isp in region west"},
-		".totals dd":                 {"4 of 5", "2", "2 of 9", "1.5 Mbit/s"},
-		"#regions .suspected":        {"Suspected (loss): 0 of 4 up, 3 degraded, 1 without an answer"},
-		"#policies td:first-child":   {markupName},
-		"#unanswered td:first-child": {"west-4"},
-		"#software td":               {"7", "v1", "1", "east-1"},
+		"#faults li":                        {"Carrier isp in region west"},
+		".totals dd":                        {"4 of 5", "2", "2 of 9", "1.5 Mbit/s"},
+		"#regions .suspected":               {"Suspected (loss): 0 of 4 up, 3 degraded, 1 without an answer"},
+		"#policies td:first-child":          {markupName},
+		"#unanswered td:first-child":        {"west-4"},
+		"#clusters tbody tr:first-child td": {"west-3", "1 of 2", "west-3 healthy\n" + markupName + " no answer"},
+		"#software td":                      {"7", "v1", "1", "east-1"},
 	} {
 		page.ExpectTexts(selector, expected...)
 	}

@@ -19,6 +19,8 @@ func (f *fakeSource) GetHistory(_ context.Context, request *pathmeshv1.GetHistor
 	start, end := request.StartTime.AsTime(), request.EndTime.AsTime()
 	period := &pathmeshv1.Period{StartTime: request.StartTime, EndTime: request.EndTime}
 	history := &pathmeshv1.GetHistoryResponse{Site: "east-1", Period: period}
+	history.HostTraffic = []*pathmeshv1.Traffic{{Uplink: "mpls", Host: "10.1.0.8", SentBytes: 1e6}}
+	history.PolicyTraffic = []*pathmeshv1.Traffic{{Uplink: "mpls", SentBytes: 9e9}, {Uplink: "mpls", Policy: markupName, SentBytes: 1e6, ReceivedBytes: 2e8}}
 	from, to := newPathStatus("hub", "mpls", "").Path, newPathStatus("hub", "isp", "").Path
 	for _, source := range []string{"10.1.0.5:5004", "10.1.0.6:5004", "10.1.0.7:5004"} {
 		if !strings.HasPrefix(source, request.Address) {
@@ -50,7 +52,7 @@ func (f *fakeSource) GetHistory(_ context.Context, request *pathmeshv1.GetHistor
 
 func (f *fakeSource) GetSiteHistory(ctx context.Context, request *pathmeshv1.GetSiteHistoryRequest) (*pathmeshv1.GetHistoryResponse, error) {
 	full, err := f.GetHistory(ctx, &pathmeshv1.GetHistoryRequest{StartTime: request.StartTime, EndTime: request.EndTime})
-	return &pathmeshv1.GetHistoryResponse{Site: request.Site, Period: full.Period, Uplinks: full.Uplinks}, err
+	return &pathmeshv1.GetHistoryResponse{Site: request.Site, Period: full.Period, Uplinks: full.Uplinks, PolicyTraffic: full.PolicyTraffic}, err
 }
 
 func (f *fakeSource) ListRoutes(_ context.Context, request *pathmeshv1.ListRoutesRequest) (*pathmeshv1.ListRoutesResponse, error) {
@@ -82,6 +84,7 @@ func TestHistoryPageShowsTheWeekOfAnotherSite(t *testing.T) {
 	page := openHistoryPage(t, "gateway=west-1&period=604800")
 	page.WaitForText("#title", "History of west-1")
 	page.ExpectTexts("#uplinks td", "mpls", "2 min", "20.0", "0.00", "3 Mbit/s")
+	page.ExpectTexts("#traffic td", "mpls", markupName, "7 MB", "1.4 GB", "mpls", "(others)", "63 GB", "0 B")
 	if count := len(page.ListTexts("svg[data-metric=latencyMs] .outage")); count != 7 {
 		t.Errorf("%d outages, expected one on each of 7 days", count)
 	}
@@ -93,6 +96,9 @@ func TestHistoryOmitsFlowsThatStayedInTheirSLA(t *testing.T) {
 	_, flows, _ := strings.Cut(recorder.Body.String(), `"flows"`)
 	if flows, _, _ = strings.Cut(flows, `"moves"`); !strings.Contains(flows, "10.1.0.6") || strings.Contains(flows, "10.1.0.5") {
 		t.Errorf("flows %s, expected only the one that was out of SLA", flows)
+	}
+	if strings.Contains(recorder.Body.String(), "10.1.0.8") {
+		t.Errorf("the history %s has a host's traffic, expected only that of the policies", recorder.Body)
 	}
 }
 

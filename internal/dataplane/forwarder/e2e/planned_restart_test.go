@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
@@ -108,9 +110,13 @@ func writePeriodically(connection net.Conn, size int, interval time.Duration) {
 	}
 }
 
+var inventorySiteCount = flag.Int("inventory-sites", siteCount, "number of sites in the inventory of BenchmarkPlannedRestart")
+
 // BenchmarkPlannedRestart measures the longest stall of a call's echo, which has a packet every 2 ms, and of a download of 20 Mbit/s.
 func BenchmarkPlannedRestart(b *testing.B) {
-	m := startMesh(b)
+	m := newMesh(b, meshOptions{editInventory: func(inventory *config.InventorySpec) { addAbsentSites(inventory, *inventorySiteCount, 1) }})
+	m.startDaemons()
+	m.submitEdit(m.client, "settings set log_level=info") // A start then reads a stored version too.
 	m.measureRestarts(b, map[string]func(){
 		"in-place": func() { m.restartInPlace(m.client, "gateway started") },
 		"stop-start": func() {

@@ -17,8 +17,12 @@ const getElement = (id) => document.getElementById(id);
 const sumField = (items, field) => items.reduce((sum, item) => sum + Number(item[field]), 0);
 const formatSiteNames = (names) => names.slice(0, maxSiteNameCount).join(", ") + (names.length > maxSiteNameCount ? ", …" : "");
 const getSelectedSite = () => new URLSearchParams(location.hash.slice(1)).get("site");
+const createSiteLink = (site) => createElement("a", { href: `#${new URLSearchParams({ site })}` }, site);
+const memberStates = {
+  healthy: ["healthy", "good"], degraded: ["degraded", "warning"], not_ready: ["not ready", "bad"], unanswered: ["no answer", "bad"], planned: ["planned", "muted"],
+};
 const siteColumns = [
-  { title: "Site", getCell: ({ site }) => createElement("a", { href: `#${new URLSearchParams({ site })}` }, site) },
+  { title: "Site", getCell: ({ site }) => createSiteLink(site) },
   { title: "Region", getCell: ({ region }) => region },
 ];
 
@@ -119,6 +123,19 @@ function renderSiteLists() {
   ], fleet.meteredSites);
 }
 
+// renderClusters lists those with a member that is not healthy first.
+function renderClusters() {
+  const countHealthy = ({ members }) => members.filter(({ state }) => state === "healthy").length;
+  const countImpaired = (cluster) => cluster.members.length - countHealthy(cluster);
+  const formatMember = ({ gateway, state }) => createElement("div", {}, createSiteLink(gateway), " ", createState(...memberStates[state]));
+  getElement("cluster-section").hidden = fleet.clusters.length === 0;
+  renderTable(getElement("clusters"), [
+    { title: "Site", getCell: ({ site }) => site },
+    { title: "Healthy", getCell: (cluster) => `${countHealthy(cluster)} of ${cluster.members.length}` },
+    { title: "Gateways", wrapped: true, getCell: ({ members }) => createElement("span", {}, ...members.map(formatMember)) },
+  ], fleet.clusters.toSorted((a, b) => countImpaired(b) - countImpaired(a)), "");
+}
+
 function renderFaults() {
   const items = fleet.faults.map(({ summary }) => createState(summary, "bad"));
   if (items.length === 0) items.push("None.");
@@ -138,6 +155,7 @@ function renderFleet() {
   renderFaults();
   renderRegions();
   renderSiteLists();
+  renderClusters();
   renderTable(getElement("policies"), [
     { title: "Policy", getCell: ({ policy }) => policy },
     { title: "Flows", numeric: true, getCell: (policy) => policy.flowCount },

@@ -1,7 +1,7 @@
 // Renders the history that the URL's query selects: this gateway's, or without flows that of the site in "gateway".
 
 import { createSeriesLabel, getSeriesColor, renderChart } from "./chart.js";
-import { formatClockTime, formatDateTime, formatDuration, formatPath, formatQuality, formatRate, formatTuple } from "./format.js";
+import { formatClockTime, formatDateTime, formatDuration, formatPath, formatQuality, formatRate, formatSize, formatTuple } from "./format.js";
 import { fetchJSON } from "./poll.js";
 import { createDetailedCell, renderTable } from "./table.js";
 
@@ -90,6 +90,21 @@ function renderUplinks(rows, startTime, endTime) {
   ], seriesList, "No records in this period.");
 }
 
+// renderTraffic sums the rows of each day.
+function renderTraffic(rows) {
+  const sums = [...Map.groupBy(rows, ({ uplink, policy }) => JSON.stringify([uplink, policy])).values()].map((parts) => ({
+    ...parts[0], sentBytes: sumValues(parts, (row) => Number(row.sentBytes)), receivedBytes: sumValues(parts, (row) => Number(row.receivedBytes)),
+  }));
+  const getSize = ({ sentBytes, receivedBytes }) => sentBytes + receivedBytes;
+  sums.sort((a, b) => a.uplink.localeCompare(b.uplink) || !a.policy - !b.policy || getSize(b) - getSize(a));
+  renderTable(getElement("traffic"), [
+    { title: "Uplink", getCell: ({ uplink }) => uplink },
+    { title: "Policy", getCell: ({ policy }) => policy || "(others)" },
+    { title: "Sent", numeric: true, getCell: ({ sentBytes }) => formatSize(sentBytes) },
+    { title: "Received", numeric: true, getCell: ({ receivedBytes }) => formatSize(receivedBytes) },
+  ], sums, "No records. They need the forwarder, and a search without an address or a remote site.");
+}
+
 function listNotes(join, gateway) {
   const gapSeconds = sumValues(join("gaps"), ({ startTime, endTime }) => (Date.parse(endTime) - Date.parse(startTime)) / 1000);
   const formatLists = (field) => [...new Set(join(field))].join(", ");
@@ -110,6 +125,7 @@ function renderHistory(responses, gateway) {
     { title: "Flow", getCell: (stay) => createDetailedCell(formatFlow(stay), formatOwner(stay)) }, "No recorded flow was out of SLA.");
   renderStays(getElement("breaches"), join("breaches"), { title: "Flows", getCell: ({ flowCount }) => flowCount }, "None.");
   renderUplinks(join("uplinks"), Date.parse(responses[0].period.startTime), Date.parse(responses.at(-1).period.endTime));
+  renderTraffic(join("policyTraffic"));
   renderTable(getElement("events"), [
     { title: "Time", getCell: ({ time }) => formatDateTime(time) },
     { title: "Event", getCell: ({ kind }) => kind },
