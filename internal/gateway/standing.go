@@ -21,6 +21,9 @@ const (
 // which signal and relay for this site; those between replicas; and those between relays, whose
 // many samples reveal light loss on their regions' trunks even when they have few other peers.
 func (g *Gateway) setStandingProbes(active *config.Config) {
+	if g.shards.HasKeptInventory() { // A hub would stop its shards for a visit of every path.
+		return
+	}
 	g.shards.Lock()
 	defer g.shards.Unlock()
 	for monitor := range g.prober.Monitors {

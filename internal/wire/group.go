@@ -37,6 +37,11 @@ type GroupMessage struct {
 	DeferredIndexes []uint16
 }
 
+// IsRoutineGroupUpdate reports whether message is an update that its sender has not marked as urgent.
+func IsRoutineGroupUpdate(message []byte) bool {
+	return len(message) > 1 && MessageType(message[0]) == MessageGroupUpdate && mesh.Urgency(message[1]) == mesh.Routine
+}
+
 // GroupRecordKind is the operation of a GroupRecord. It determines the fields that are encoded.
 type GroupRecordKind uint8
 

@@ -75,15 +75,7 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	case d.set.isInline:
 		d.set.options.Core.HandleMessage(now, arrivalTime, path, message)
 	default:
-		message := bytes.Clone(message)
-		d.set.postToCore(now, deliverPacket, func(now mesh.Time) {
-			// The core may have applied another version meanwhile. Only the flow table depends on the uplinks of path.
-			_, hasPath := d.set.prober.DescribePath(path)
-			isAboutFlows := messageType.Protocol() == wire.ProtocolPathGroup || messageType.Protocol() == wire.ProtocolFlow
-			if hasPath || !isAboutFlows && d.set.options.Config.Site(path.Site) != nil {
-				d.set.options.Core.HandleMessage(now, arrivalTime, path, message)
-			}
-		})
+		(*Shard)(d).postMessage(now, arrivalTime, path, message)
 	}
 }
 
@@ -116,9 +108,11 @@ func (d *dispatcher) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 func (d *dispatcher) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	d.probes.HandlePeerRestart(now, site)
 	d.restartingSites = append(d.restartingSites, site)
+	restartTime := now
 	d.set.postToCore(now, deliverNow, func(now mesh.Time) {
 		(*Shard)(d).post(now, deliverLater, func(mesh.Time) { d.restartingSites = d.restartingSites[1:] })
 		delete(d.set.wireVersions, site)
+		d.set.restartTimes[site] = restartTime
 		d.set.options.Core.HandlePeerRestart(now, site)
 	})
 	d.rates.HandlePeerRestart(site)

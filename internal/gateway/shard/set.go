@@ -49,8 +49,11 @@ type Set struct {
 	group    transport.Group
 	prober   *probe.Prober
 
+	hasKeptInventory bool
+
 	// The shards access these.
 	mailbox       mailbox
+	bindings      mailbox // see bindings.go
 	coreStepCount atomic.Uint64
 	gate          gate
 	utilizations  [mesh.MaxUplinks]atomic.Uint64 // the bits of the share of each uplink's capacity that its flows take
@@ -58,10 +61,11 @@ type Set struct {
 
 	clock        tickClock // unused if the shard is inline
 	locks        lockState
-	wireVersions map[mesh.SiteID]uint8 // as of each peer's latest session
-	stalePaths   []mesh.Path           // see publishLoads
-	downUplinks  mesh.UplinkSet        // as reported to the core
-	stallEndTime mesh.Time             // of the latest stall that was reported to the core
+	wireVersions map[mesh.SiteID]uint8     // as of each peer's latest session
+	restartTimes map[mesh.SiteID]mesh.Time // when a shard last found each peer restarted
+	stalePaths   []mesh.Path               // see publishLoads
+	downUplinks  mesh.UplinkSet            // as reported to the core
+	stallEndTime mesh.Time                 // of the latest stall that was reported to the core
 
 	memberWatchTimes map[mesh.SiteID]mesh.Time // by cluster, of the next watchMembers
 }
@@ -74,6 +78,7 @@ func NewSet(now mesh.Time, options Options) (*Set, error) {
 	}
 	s.clock.nextTickTime = now.Add(options.TickInterval * 3 / 4) // The shards have finished their ticks by then.
 	s.mailbox.wake, s.mailbox.onTask = options.Threads.WakeCore, s.RecordUnlockedWork
+	s.bindings.wake, s.bindings.onTask, s.restartTimes = s.mailbox.wake, s.mailbox.onTask, map[mesh.SiteID]mesh.Time{}
 	s.group.Sharding = mesh.Sharding{Count: len(threads), FirstSite: options.Threads.FirstSite}
 	s.group.Post = func(now mesh.Time, index int, task transport.Task) {
 		s.shards[index].post(now, deliverPacket, func(now mesh.Time) { task(now, s.shards[index].transport) })
@@ -118,7 +123,7 @@ func (s *Set) postToCore(now mesh.Time, mode delivery, task Task) {
 }
 
 // GetTaskWaitTime returns how long the message that the core is handling has waited since a shard read it. No round trip shows that wait.
-func (s *Set) GetTaskWaitTime() time.Duration { return s.mailbox.waitTime }
+func (s *Set) GetTaskWaitTime() time.Duration { return max(s.mailbox.waitTime, s.bindings.waitTime) }
 
 // StartStep begins a wake-up of the core: it advances an inline shard, or runs the tasks that the threads have posted.
 // It reports whether the core's routine work is due.
@@ -133,6 +138,7 @@ func (s *Set) StartStep(now mesh.Time) (isTick bool) {
 	}
 	s.detectStall(now)
 	s.mailbox.runTasks(now, now, maxCoreBatchSize)
+	s.bindings.runTasks(now, now, maxBindingBatchSize)
 	if now < s.clock.nextTickTime {
 		return false
 	}
@@ -173,7 +179,7 @@ func (s *Set) NextDeadline() mesh.Time {
 	if s.isInline {
 		return s.shards[0].NextDeadline()
 	}
-	return min(s.clock.nextTickTime, s.mailbox.getDeadline())
+	return min(s.clock.nextTickTime, s.mailbox.getDeadline(), s.bindings.getDeadline())
 }
 
 // CountWork returns the work of the core's thread since the start.
@@ -182,8 +188,12 @@ func (s *Set) CountWork() Work {
 		return s.shards[0].CountWork()
 	}
 	taskCount, _ := s.mailbox.readCounts()
-	return Work{TaskCount: taskCount}
+	bindingCount, _ := s.bindings.readCounts()
+	return Work{TaskCount: taskCount + bindingCount}
 }
+
+// HasKeptInventory reports whether the latest SetConfig left the inventory unchanged. It is false before the first.
+func (s *Set) HasKeptInventory() bool { return s.hasKeptInventory }
 
 // SetConfig activates next in every shard.
 func (s *Set) SetConfig(now mesh.Time, next *config.Config, formerEndpoints transport.FormerEndpoints) {
@@ -193,7 +203,7 @@ func (s *Set) SetConfig(now mesh.Time, next *config.Config, formerEndpoints tran
 		runTime := max(now, shard.clock.lastRunTime)
 		shard.mailbox.runTasks(runTime, runTime, maxMailboxLength)
 	}
-	s.options.Config = next
+	s.options.Config, s.hasKeptInventory = next, next.SharesInventory(s.options.Config)
 	for _, shard := range s.shards {
 		shard.transport.SetFormerEndpoints(formerEndpoints)
 		shard.transport.SetConfig(now, next)

@@ -115,7 +115,9 @@ func (t *Transport) RequestRekey(now mesh.Time, site mesh.SiteID) {
 
 // Counters returns the sums over all shards. The packets that a full mailbox dropped count as rate limited.
 func (t *Transport) Counters() (counters transport.Counters) {
-	_, counters.Rejected[transport.RejectRateLimited] = t.mailbox.readCounts()
+	_, taskDropCount := t.mailbox.readCounts()
+	_, bindingDropCount := t.bindings.readCounts()
+	counters.Rejected[transport.RejectRateLimited] = taskDropCount + bindingDropCount
 	for shard := range t.getSet().lockEach {
 		_, dropCount := shard.mailbox.readCounts()
 		counters.Add(shard.transport.Counters())
