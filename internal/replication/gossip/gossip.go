@@ -84,6 +84,7 @@ type Gossip struct {
 
 	queuedUpdates []*wire.Update
 	isInstalling  bool
+	pace          versionPace
 	errorLog      updateErrorLog
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
@@ -184,6 +185,9 @@ func (g *Gossip) HandleMessage(now mesh.Time, site mesh.SiteID, message wire.Con
 func (g *Gossip) Advance(now mesh.Time) {
 	g.advanceConfirmation(now)
 	g.advanceReader(now)
+	if g.pace.resume(now) {
+		g.installNextUpdate()
+	}
 	g.advancePull(now)
 	g.advanceServedUpdates(now)
 	g.advanceNeighbors(now)
@@ -203,7 +207,7 @@ func (g *Gossip) SubmitUpdate(update *wire.Update) {
 
 // installNextUpdate starts on the last queued update that applies. If none does, it drops them all: a pull fills the gap.
 func (g *Gossip) installNextUpdate() {
-	if g.isInstalling {
+	if g.isInstalling || g.pace.isPaused {
 		return
 	}
 	for index, update := range slices.Backward(g.queuedUpdates) {
@@ -265,6 +269,7 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 func (g *Gossip) activateVersion(now mesh.Time, next *certifiedVersion) {
 	previousVersion := g.current.config.Version
 	g.current = next
+	g.pace.recordVersion(now)
 	g.pull.source, g.pull.deadline, g.failures = 0, 0, pullFailures{}
 	g.updateUpstreamSites()
 	g.options.OnApply(now, next.config)

@@ -83,11 +83,11 @@ func (g *Gossip) hasPullCandidate() bool {
 
 // isCatchingUp reports whether this gateway has recently heard of a version that it does not hold.
 func (g *Gossip) isCatchingUp(now mesh.Time) bool {
-	return g.hasPullCandidate() || g.isInstalling || now < g.pull.deadline
+	return g.hasPullCandidate() || g.isInstalling || len(g.queuedUpdates) > 0 || now < g.pull.deadline
 }
 
 func (g *Gossip) advancePull(now mesh.Time) {
-	if !g.hasPullCandidate() || g.isInstalling || now < g.pull.deadline && !g.canPreemptPull(now) {
+	if !g.hasPullCandidate() || g.isInstalling || g.pace.isPaused || now < g.pull.deadline && !g.canPreemptPull(now) {
 		return
 	}
 	if g.failures.pullCount++; g.failures.pullCount > maxUnansweredPulls {
