@@ -55,7 +55,7 @@ type byteMeter struct {
 func (p *Plane) ReadSentBytes(now time.Duration, path mesh.Path) mesh.SentBytes {
 	s := p.lastReadStream
 	if s == nil || s.path != path {
-		s = p.streams[path]
+		s = p.streams.Get(path)
 	}
 	if s == nil {
 		return mesh.SentBytes{}

@@ -66,7 +66,7 @@ func (p *Plane) rebindRepair(now time.Duration, id history.FlowID, next *flowEnd
 		p.repairedRate -= previous.Rate
 	}
 	next.repair = flowRepair{}
-	if s := p.streams[next.path]; s != nil {
+	if s := p.streams.Get(next.path); s != nil {
 		if method := s.outbound.repair.plan.GetMethod(uint32(next.Policy), next.copyPath != (mesh.Path{})); !method.IsZero() {
 			next.repair = flowRepair{method, mesh.GetRepairRetryInterval(s.outbound.repair.plan.RoundTrip)}
 		}

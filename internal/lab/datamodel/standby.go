@@ -54,7 +54,7 @@ func (p *Plane) rebindStandby(now time.Duration, id history.FlowID, next *flowEn
 	previous := p.flows[id]
 	next.pathTime = previous.pathTime
 	if previous.path != next.path && previous.path != (mesh.Path{}) {
-		outbound := &p.streams[previous.path].outbound
+		outbound := &p.streams.Get(previous.path).outbound
 		index := slices.Index(outbound.flowIDs, id)
 		outbound.flowIDs = slices.Delete(outbound.flowIDs, index, index+1)
 	}

@@ -1,7 +1,6 @@
 package grant
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -38,7 +37,7 @@ type Queue struct {
 // A path's transit time has an unknown offset, and a path may begin in a queue. So each path is compared with its own
 // recent transit time, less the shared delay at that time, and the shared delay is the median over the paths.
 type QueueMeter struct {
-	paths   map[mesh.Path]*pathDelay
+	paths   mesh.PathMap[pathDelay]
 	uplinks [mesh.MaxUplinks]uplinkDelay
 	epoch   mesh.Time // the start of the current one
 	scratch []float64
@@ -71,17 +70,17 @@ type delaySample struct {
 }
 
 // NewQueueMeter returns a QueueMeter without samples.
-func NewQueueMeter() *QueueMeter { return &QueueMeter{paths: map[mesh.Path]*pathDelay{}} }
+func NewQueueMeter() *QueueMeter { return &QueueMeter{} }
 
 // AddSample takes the data packets that have arrived on path.
 func (m *QueueMeter) AddSample(now mesh.Time, path mesh.Path, sample *mesh.DataSample) {
 	if sample.DelayCount == 0 || path.IsRelayed() {
 		return
 	}
-	state, uplink := m.paths[path], &m.uplinks[path.Local]
+	state, uplink := m.paths.Get(path), &m.uplinks[path.Local]
 	if state == nil || m.epoch.Sub(state.epoch) > epochDuration {
 		state = &pathDelay{origin: sample.Transit, referenceMs: math.NaN(), epoch: m.epoch}
-		m.paths[path] = state
+		m.paths.Set(path, state)
 	}
 	// Transit times wrap at 2^32 µs.
 	delay := time.Duration(int32((sample.Transit-state.origin)/time.Microsecond)) * time.Microsecond
@@ -91,7 +90,7 @@ func (m *QueueMeter) AddSample(now mesh.Time, path mesh.Path, sample *mesh.DataS
 // Measure must be called at every tick, after the samples.
 func (m *QueueMeter) Measure(now mesh.Time) (queues [mesh.MaxUplinks]Queue) {
 	if age := now.Sub(m.epoch); age >= 2*epochDuration {
-		*m = QueueMeter{paths: map[mesh.Path]*pathDelay{}, epoch: now}
+		*m = QueueMeter{epoch: now}
 	} else if age >= epochDuration {
 		m.startEpoch()
 	}
@@ -102,7 +101,7 @@ func (m *QueueMeter) Measure(now mesh.Time) (queues [mesh.MaxUplinks]Queue) {
 }
 
 func (m *QueueMeter) startEpoch() {
-	maps.DeleteFunc(m.paths, func(_ mesh.Path, state *pathDelay) bool { return state.epoch != m.epoch })
+	m.paths.DeleteFunc(func(_ mesh.Path, state *pathDelay) bool { return state.epoch != m.epoch })
 	m.epoch = m.epoch.Add(epochDuration)
 	for index := range m.uplinks {
 		epochs := &m.uplinks[index].epochs
