@@ -63,9 +63,11 @@ func (v *inventory) IsOneSite(gateways []mesh.SiteID) bool {
 	return !slices.ContainsFunc(gateways[1:], func(other mesh.SiteID) bool { return !v.IsSameSite(gateways[0], other) })
 }
 
-// HasOtherMember reports whether gateways include another one of the site that has the gateway with id.
+// HasOtherMember reports whether gateways include another installed one of the site that has the gateway with id.
 func (v *inventory) HasOtherMember(gateways []mesh.SiteID, id mesh.SiteID) bool {
-	return slices.ContainsFunc(gateways, func(other mesh.SiteID) bool { return other != id && v.IsSameSite(other, id) })
+	return slices.ContainsFunc(gateways, func(other mesh.SiteID) bool {
+		return other != id && v.IsSameSite(other, id) && v.Site(other).IsInstalled()
+	})
 }
 
 // HashMember returns the value in [0, 1) by which the gateway peer orders member among the gateways of its site.

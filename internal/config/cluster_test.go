@@ -199,3 +199,15 @@ dc,,east,,10.9.0.0/24,mpls,1Gbit
 		t.Errorf("second import gives %v and the error %v, expected no change", batches, err)
 	}
 }
+
+func TestFurtherGatewayEnrollsUnderItsOwnName(t *testing.T) {
+	base := configtest.ApplyText(t, configtest.New(t, 6), "create site dc-b gateway_of=site-6 uplinks.isp.capacity=1Gbit")
+	enrolled, err := base.Apply(signEnrollment(t, base, "dc-b", configtest.SiteKey(7).Public()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	members := []mesh.SiteID{6, 7}
+	if base.HasOtherMember(members, 6) || !enrolled.HasOtherMember(members, 6) || enrolled.Site(6).PublicKey != base.Site(6).PublicKey {
+		t.Errorf("gateways are %+v and %+v, expected the enrollment to install the second alone", enrolled.Site(6), enrolled.Site(7))
+	}
+}

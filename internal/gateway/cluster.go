@@ -6,7 +6,7 @@ import "pathmesh.example/pathmesh/internal/mesh"
 // The LAN's router should then send it no packets.
 func (g *Gateway) YieldsToOtherMembers() bool {
 	site := g.prober.Site()
-	if site.ClusterID() == 0 {
+	if site.ClusterID() == 0 || !g.Config().HasOtherMember(g.Config().ListGateways(site.ID), site.ID) {
 		return false
 	}
 	status := g.prober.UplinkStatus()

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -260,10 +261,9 @@ func TestMemberThatAnswersKeepsItsStandby(t *testing.T) {
 	}
 }
 
-// Only the silent member knows that it holds the flow, and the service's other site is nearer.
-func TestReopenedFlowStaysAtTheClusterOfItsSilentMember(t *testing.T) {
-	t.Parallel()
-	f := newClusterFixture(t)
+// checkReopeningBesideSilentMember returns an error if a flow leaves the cluster when the source reboots.
+// Only the flow's member knows that it holds it, and is silent. The service's other site is nearer.
+func (f *fixture) checkReopeningBesideSilentMember() error {
 	f.applyEdit("update service service-1 sites=site-7")
 	tuple := newSourceTuple("172.16.0.2:80")
 	id := f.openLeasedTuple(f.source, tuple, "default", idleLease)
@@ -273,10 +273,56 @@ func TestReopenedFlowStaysAtTheClusterOfItsSilentMember(t *testing.T) {
 		f.Nodes[member-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay(20 * time.Millisecond), addDelay(20 * time.Millisecond)}
 	}
 	failUplinks(f.getMember(id), mpls, isp, lte)
-	f.source.Reboot(t)
+	f.source.Reboot(f.tb)
 	id = f.openLeasedTuple(f.source, tuple, "default", idleLease)
 	f.waitUntil(5*time.Second, "a decision", func() bool { return f.decisions[id].Path.Site != 0 })
 	if site := f.decisions[id].Path.Site; !slices.Contains(clusterMembers, site) {
-		t.Errorf("the flow is at gateway %d, expected one of %v", site, clusterMembers)
+		return fmt.Errorf("the flow is at gateway %d, expected one of %v", site, clusterMembers)
 	}
+	return nil
+}
+
+func TestReopenedFlowStaysAtTheClusterOfItsSilentMember(t *testing.T) {
+	t.Parallel()
+	if err := newClusterFixture(t).checkReopeningBesideSilentMember(); err != nil {
+		t.Error(err)
+	}
+}
+
+// Each of the service's two sites has a silent member, and either could hold the flow.
+func TestReopenedFlowIsExpectedToChooseTheWrongOfTwoClustersWithSilentMembers(t *testing.T) {
+	t.Parallel()
+	inventory := newClusterInventory(10)
+	inventory.Sites[9].GatewayOf, inventory.Sites[9].Region, inventory.Sites[9].Prefixes = "site-2", "", nil
+	f := newFixtureWithInventory(t, inventory)
+	failUplinks(f.Nodes[9], mpls, isp, lte)
+	knownbug.ExpectFailure(t, 950, f.checkReopeningBesideSilentMember())
+}
+
+func TestPairOfThePreviousReleaseBecomesAClusterWithoutAMove(t *testing.T) {
+	t.Parallel()
+	inventory := configtest.NewInventory(8)
+	inventory.Sites[6].Prefixes, inventory.Sites[7].Prefixes, inventory.Sites[7].Region = nil, nil, inventory.Sites[6].Region
+	inventory.Services[0].Sites, inventory.Services[0].FailoverDelay = []string{"site-7", "site-8"}, new(units.Duration(100*time.Millisecond))
+	scope := policy.Spec{Name: "pair", Sites: inventory.Services[0].Sites}
+	genesis, err := config.NewGenesisAtLevel(config.PreviousFeatureLevel, inventory, []policy.Spec{scope})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := startFixture(t, genesis)
+	f.RunFor(5 * time.Second)
+	id := f.openSettledFlow(toService, "default")
+	master := f.getMember(id)
+	master.IsPaused = true
+	f.waitForOtherMember(id, mesh.ReasonPathFailed, mesh.MaxFailoverTime)
+	master.IsPaused = false
+
+	f.submitOperations(config.NewLevelRaise(config.LevelClusters))
+	f.RunFor(time.Second)
+	f.applyEdit("update site site-8 gateway_of=site-7")
+	f.applyEdit("update service service-1 sites=site-7 !failover_delay")
+	f.RunFor(mesh.MinDwellTime + time.Second)
+	f.expectMoveCount(1)
+	f.getMember(id).IsPaused = true
+	f.waitForOtherMember(id, mesh.ReasonPathFailed, 300*time.Millisecond)
 }

@@ -14,18 +14,23 @@ import (
 )
 
 // submitEdit submits an operation in the form "action kind name change..." and returns its result.
-func (f *fixture) submitEdit(operation string) (result *replication.EditResult) {
+func (f *fixture) submitEdit(operation string) *replication.EditResult {
+	f.tb.Helper()
+	return f.submitOperations(configtest.ParseOperations(f.tb, operation)...)
+}
+
+func (f *fixture) submitOperations(operations ...config.Operation) (result *replication.EditResult) {
 	f.tb.Helper()
 	replica := f.Nodes[2]
 	edit, err := replica.Config().SignEdit(configtest.OperatorKey(), config.Edit{
-		ID: config.EditID(fmt.Sprint(f.Now)), Operations: configtest.ParseOperations(f.tb, operation),
+		ID: config.EditID(fmt.Sprint(f.Now)), Operations: operations,
 		Allow: []config.Hazard{config.HazardStrandedSites, config.HazardRemovedPrefixes}, // the tests take paths away on purpose
 	})
 	if err != nil {
 		f.tb.Fatal(err)
 	}
 	replica.ConfigPlane().SubmitEdit(f.Now, edit, func(_ mesh.Time, outcome replication.EditResult) { result = &outcome })
-	f.waitUntil(6*time.Second, "the result of "+operation, func() bool { return result != nil })
+	f.waitUntil(6*time.Second, fmt.Sprint("the result of ", operations), func() bool { return result != nil })
 	return result
 }
 

@@ -124,6 +124,21 @@ func TestRandomScenariosKeepThePromises(t *testing.T) {
 	}
 }
 
+// With both seeds, a standby at another member was once replaced within its dwell time.
+func TestRandomClustersKeepThePromises(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, seed := range []uint64{4, 24} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(scenario.RandomClustersName, scenario.Options{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkPromises(t, s)
+		})
+	}
+}
+
 // BenchmarkVeltora reports the virtual seconds per second after warmup.
 func BenchmarkVeltora(b *testing.B) {
 	for _, scale := range []float64{0.1, 1} {

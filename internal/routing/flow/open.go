@@ -88,7 +88,7 @@ func (t *Table) allocateID() ID { return ID(t.groups.AllocateMemberID()) }
 
 func (t *Table) validateRequest(request *Request) error {
 	switch destination := request.Destination; {
-	case destination.Site == t.options.Site:
+	case destination.Site == t.options.Site, destination == t.config.GetSiteDestination(t.options.Site):
 		return fmt.Errorf("%w: the destination is the local site", ErrInvalidRequest)
 	case !t.hasDestination(destination):
 		return fmt.Errorf("%w: configuration version %d has no destination %+v", ErrInvalidRequest, t.config.Version, destination)

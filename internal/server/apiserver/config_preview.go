@@ -153,6 +153,8 @@ func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, n
 			sites = append(sites, service.Sites...)
 		} else if service != nil {
 			sites, isKept = service.Sites, false
+		} else if cluster := g.Config().Site(group.Path.Site).ClusterID(); cluster != 0 { // Its members have changed, and so its service.
+			sites = append(sites, next.ListGateways(cluster)...)
 		}
 		if isKept || group.FlowCount() == 0 || !g.Config().HasPath(s.localSite, group.Path) {
 			continue

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -77,21 +78,27 @@ func (c *loadedCluster) setActiveMemberCount(count int) {
 }
 
 // BenchmarkClusterThroughput measures TCP through one member and through three, alternately. Give each a core with -member-cores.
+// An overloaded member is less efficient, so one is also measured with a third of the streams.
 func BenchmarkClusterThroughput(b *testing.B) {
 	c := startLoadedCluster(b)
+	branches, rates := c.branches, map[string][]float64{}
 	c.finishTransfers(c.startTransfers(directionSend, clusterWarmupLoadDuration))
-	rates := map[direction]map[int][]float64{directionSend: {}, directionReceive: {}}
-	for b.Loop() {
-		for _, memberCount := range []int{1, len(c.members)} {
-			c.setActiveMemberCount(memberCount)
-			for load := range rates {
-				rates[load][memberCount] = append(rates[load][memberCount], c.finishTransfers(c.startTransfers(load, loadDuration)))
-			}
+	measure := func(name string, branchCount int) {
+		c.branches = branches[:branchCount]
+		for _, load := range []direction{directionSend, directionReceive} {
+			unit := fmt.Sprintf("%s-%s-Gbit/s", load, name)
+			rates[unit] = append(rates[unit], c.finishTransfers(c.startTransfers(load, loadDuration)))
 		}
 	}
-	for load, byCount := range rates {
-		reportMedian(b, byCount[1], string(load)+"-one-Gbit/s")
-		reportMedian(b, byCount[len(c.members)], string(load)+"-three-Gbit/s")
+	for b.Loop() {
+		c.setActiveMemberCount(1)
+		measure("one", len(branches))
+		measure("one-light", len(branches)/len(c.members))
+		c.setActiveMemberCount(len(c.members))
+		measure("three", len(branches))
+	}
+	for unit, samples := range rates {
+		reportMedian(b, samples, unit)
 	}
 	c.logDrops()
 }
