@@ -190,6 +190,19 @@ func TestStandbyCoversAFlowWithinItsDwellTime(t *testing.T) {
 	f.expectMoveCount(2)
 }
 
+// Only a metered uplink is left, on which these flows get no standby.
+func TestSecondFailureUnderADenseStreamNeedsNoFullDeadline(t *testing.T) {
+	f := newStandbyFixture(t)
+	f.openStreams([]mesh.SiteID{7}, 5*units.Mbit, "backup")
+	failUplinks(f.source, mpls)
+	f.RunFor(15 * time.Second)
+	f.expectMoveCount(1)
+	failUplinks(f.source, mpls, isp)
+	f.RunFor(1100 * time.Millisecond)
+	f.expectMoveCount(1)
+	f.waitUntil(400*time.Millisecond, "the second move", func() bool { return len(f.moves) == 2 })
+}
+
 func TestMeteredStandbyIsOnlyForInteractiveFlowsWithinTheBudget(t *testing.T) {
 	for _, bytesPerDay := range []int64{0, -1} {
 		f := newStandbyFixture(t, func(options *gateway.Options) { options.MeteredCopyBytesPerDay = bytesPerDay })

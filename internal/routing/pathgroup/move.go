@@ -23,7 +23,7 @@ type Evidence struct {
 	RoundTripTime, AnswerTime mesh.Time
 	IsMissing                 bool // a packet of the path is overdue
 	HasFailed                 bool // in P5's sense, by a verdict that is still valid
-	// HasStreamFailed means that its dense data has stopped for as long as P5 demands, which suffices for a group with a second path.
+	// HasStreamFailed means that its dense data has stopped for as long as P5 demands.
 	HasStreamFailed bool
 	// HasAnswered means that an answer to a probe, however late, has arrived within mesh.MaxMeasurementAge.
 	HasAnswered bool
@@ -100,7 +100,7 @@ func (t *Table) checkMove(now mesh.Time, group *Group, decision *Decision, next 
 		evidence := prober.GetEvidence(now, path)
 		// The verdict on a very slow path precedes the answers to its requests. Only a failover's deadline justifies that.
 		mayWait := evidence.HasAnswered && decision.Reason == mesh.ReasonDefaultPath
-		hasFailed := (evidence.HasFailed || evidence.HasStreamFailed && current.Second.Exists()) && !mayWait
+		hasFailed := (evidence.HasFailed || evidence.HasStreamFailed) && !mayWait
 		present.IsMissing, present.HasFailed = present.IsMissing || evidence.IsMissing, present.HasFailed || hasFailed
 	}
 	isFailover, isChange := decision.Reason == mesh.ReasonPathFailed, current.IsChangedBy(*next)

@@ -33,8 +33,8 @@ func (m *Monitor) FailureDeadline() mesh.Time {
 	return max(onsetTime.Add(mesh.FailureTimeout+pause-m.shard.moveDuration), silenceTime.Add(failureSilence))
 }
 
-// HasStreamFailed reports whether a dense data stream has stopped on the path for so long that flows with a second path
-// may replace it before its deadline, as they must to survive the next fault. A queue can hardly fill between two packets of such a stream.
+// HasStreamFailed reports whether a dense data stream has stopped on the path for so long that flows within their dwell time
+// may leave it before its deadline. A queue that fills between two packets of such a stream then drops most of them, which is a failure too (P5).
 func (m *Monitor) HasStreamFailed(now mesh.Time) bool {
 	if m.state != StateDown || !m.isTesting() || !m.hadDenseStream() {
 		return false

@@ -11,9 +11,12 @@ import (
 
 // describeGroup returns group under flowPolicy as far as selector.Planner.IsSettled needs it. See describePaths for its validity.
 func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group, flowPolicy *policy.Policy) selector.Group {
-	if group.Second.Exists() {
-		s.states = append(s.states[:0], s.describePathOfPair(now, u), s.describePathOfPair(now, s.inUseByPath[group.Second.Path]))
-	} else {
+	switch {
+	case group.Second.Exists():
+		s.states = append(s.states[:0], s.describeStreamPath(now, u), s.describeStreamPath(now, s.inUseByPath[group.Second.Path]))
+	case group.IsDwelling(now) && u.monitor != nil && !u.monitor.IsQueueing(now):
+		s.states = append(s.states[:0], s.describeStreamPath(now, u))
+	default:
 		s.states = append(s.states[:0], s.describePathInUse(now, u))
 	}
 	described := selector.Group{

@@ -90,8 +90,8 @@ func (s *Steering) describePathInUse(now mesh.Time, u *pathInUse) selector.PathS
 	return s.describeMonitor(now, u.monitor)
 }
 
-// describePathOfPair is describePathInUse for flows with a second path, which need not wait for the deadline.
-func (s *Steering) describePathOfPair(now mesh.Time, u *pathInUse) selector.PathState {
+// describeStreamPath is describePathInUse for flows that need a verdict, and take the end of a dense stream as one.
+func (s *Steering) describeStreamPath(now mesh.Time, u *pathInUse) selector.PathState {
 	state := s.describePathInUse(now, u)
 	if state.Liveness == selector.LivenessDown && u.monitor.HasStreamFailed(now) {
 		state.Liveness, state.HasFailed = selector.LivenessFailed, true
