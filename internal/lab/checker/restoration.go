@@ -52,6 +52,9 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 		previous = *restoration
 	}
 	isReopening := c.hadRebooted(flow.Source, previous.Time, restoration.Time)
+	if isReopening && hasPrevious && !restoration.IsPlacement {
+		previous = flow.findLastReachedEvent(index, previous)
+	}
 	hasRestoredPaths := func(binding pathEvent) bool {
 		return !history.PathChange{From: binding.To, FromSecond: binding.ToSecond, To: restoration.To, ToSecond: restoration.ToSecond}.AddsPath()
 	}
@@ -90,6 +93,18 @@ func (c *checker) classifyRestoration(flow *flowLog, index int) {
 		restoration.From, restoration.FromSecond = restoration.To, restoration.ToSecond
 	}
 	restoration.isDecision = restoration.IsPlacement
+}
+
+// findLastReachedEvent returns the source's last event before f.pathEvents[index] whose site has ever had the flow, or else last.
+// A change of site that no record brought to the new one before a reboot did not happen.
+func (f *flowLog) findLastReachedEvent(index int, last pathEvent) pathEvent {
+	reached, found := findLastEvent(f.pathEvents[:index], func(event pathEvent) bool {
+		return event.Site == f.Source && slices.ContainsFunc(f.pathEvents[:index], func(binding pathEvent) bool { return binding.Site == event.To.Site })
+	})
+	if !found {
+		return last
+	}
+	return reached
 }
 
 // forgetPaths makes the first event from startTime on at each end the first of a new flow.

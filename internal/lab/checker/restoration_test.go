@@ -140,6 +140,21 @@ func TestFlowIsNewAgainOnlyIfNobodyHoldsIt(t *testing.T) {
 	})
 }
 
+func TestChangeOfSiteThatNeverArrivedBeforeARebootDidNotHappen(t *testing.T) {
+	restoreAtFirstSite := func(b *fixture.Builder) {
+		flow := b.OpenFlowTo(mesh.Destination{Service: 1}, "payment", 1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath)
+		restoreFlow(flow.Move(10.99, mesh.Path{Site: fixture.DCSouth}, mesh.ReasonPathFailed), fixture.MPLSPath, mesh.ReasonWithinSLA)
+	}
+	const cutFirstSite = "{at: 2s, for: 10s, action: partition, side: {name: dc-west}}"
+	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
+		"lost disk": {[]string{cutFirstSite, loseSourceDisk}, restoreAtFirstSite, ""},
+	})
+	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
+		"reboot": {[]string{cutFirstSite, rebootSource}, restoreAtFirstSite, ""},
+		"crash":  {[]string{cutFirstSite, crashSource}, restoreAtFirstSite, "after its previous change"},
+	})
+}
+
 func TestBindingCountsForARoundTripAfterItsSiteStops(t *testing.T) {
 	restore := func(b *fixture.Builder) {
 		restoreFlow(b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath), fixture.MPLSPath, mesh.ReasonWithinSLA)
