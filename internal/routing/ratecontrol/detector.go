@@ -175,13 +175,9 @@ func (d *detector) resetBaselines(probeFloor *windowedMinimum) {
 
 func (d *detector) hasOnsetLoss() bool { return d.loss.getBound(-1) > d.toleratedLoss+onsetLoss }
 
-// hasExcessLoss reports whether a policer is exceeded. A tolerated loss fluctuates, so an excess over it must be significant.
-func (d *detector) hasExcessLoss() bool {
-	if d.toleratedLoss > 0 {
-		return d.loss.getBound(-1) > d.toleratedLoss+reportedLoss
-	}
-	return d.loss.getBound(0) > reportedLoss
-}
+// hasExcessLoss reports whether a policer is exceeded. The excess must be significant: a line's background loss pauses
+// after each lost packet as a policer's does after a cut, so it would confirm a known policer without end.
+func (d *detector) hasExcessLoss() bool { return d.loss.getBound(-1) > d.toleratedLoss+reportedLoss }
 
 // updateExperiment adds latest to the running experiment, or to a new one if that has succeeded and the path is still impaired.
 func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
@@ -202,7 +198,7 @@ func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
 		d.rejectExperiment(now, &d.experiment, 1)
 	}
 	isInconclusive := d.experiment.hasTimedOut(now) && d.isVerdictPremature(now)
-	if isInconclusive || hasLossFallen || hasLossEnded || hasDrained || d.experiment.hasDelayFallen(d.queueDelay) {
+	if isInconclusive || hasLossFallen || hasLossEnded || hasDrained || d.experiment.hasDelayFallen(d.queueDelay, d.noise) {
 		d.experiment = experiment{}
 	}
 	if d.experiment.startTime == 0 && (isDelayed || isLossy && latest.lostCount > 0) {

@@ -62,8 +62,12 @@ func (e *experiment) hasDrained(queueDelay time.Duration, isDelayed bool) bool {
 }
 
 // hasDelayFallen ignores the end of a spike, which would otherwise keep a step of the delay from being recognized.
-func (e *experiment) hasDelayFallen(queueDelay time.Duration) bool {
-	return e.maxSustainedDelay > onsetDelay && queueDelay < scaleDuration(e.maxSustainedDelay, progressFactor)
+// A short queue drains only to the senders' target, so a fall by half of noise counts. The baseline would otherwise rise with each rejection.
+func (e *experiment) hasDelayFallen(queueDelay, noise time.Duration) bool {
+	if e.maxSustainedDelay <= onsetDelay {
+		return !e.wasLossy && queueDelay < e.maxSustainedDelay-noise/2
+	}
+	return queueDelay < scaleDuration(e.maxSustainedDelay, progressFactor)
 }
 
 // hasLossFallen needs a significant fall over many periods, because random loss often pauses, and reordering moves it between periods.
@@ -110,5 +114,7 @@ func (e *experiment) hasTimedOut(now mesh.Time) bool {
 	if e.startTime == 0 || needsLossTimeout && now.Sub(e.startTime) < lossResponseTimeout {
 		return false
 	}
-	return e.getResponseTime(now, e.startTime) >= responseTimeout || !e.wasLossy && e.getResponseTime(now, e.steadyTime) >= steadyDelayTimeout
+	// During an episode, the senders themselves hold a short queue steady.
+	mayBeStep := !e.wasLossy && (e.maxQueueDelay > onsetDelay || now >= e.previousEpisode.endTime)
+	return e.getResponseTime(now, e.startTime) >= responseTimeout || mayBeStep && e.getResponseTime(now, e.steadyTime) >= steadyDelayTimeout
 }

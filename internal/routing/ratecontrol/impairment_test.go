@@ -1,6 +1,7 @@
 package ratecontrol
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -94,5 +95,29 @@ func TestRecurringSpikesDoNotAddUpTheirCuts(t *testing.T) {
 	}
 	if result.served[backup] < 0.99 {
 		t.Errorf("outcome %+v after the last spike, expected all of priority %d", result, backup)
+	}
+}
+
+func TestBackgroundLossDoesNotProlongTheLimitsOfAPolicer(t *testing.T) {
+	for seed := range uint64(6) {
+		n := newNetwork(t, 8, mixedDemand, 0)
+		n.random, n.randomLoss, n.capacity = rand.New(rand.NewPCG(seed, 7)), 0.0007, 12*units.Mbit
+		n.runFor(2 * time.Second)
+		n.capacity = units.Gbit
+		n.runFor(10 * time.Second)
+		if result := n.runFor(30 * time.Second); result.served[backup] < 0.995 {
+			t.Errorf("seed %d: outcome %+v from 10s after the overload, expected all of priority %d", seed, result, backup)
+		}
+	}
+}
+
+func TestControlledQueueDoesNotBecomeTheBaseline(t *testing.T) {
+	for seed := range uint64(8) {
+		n := newCongestedNetwork(t, 8)
+		n.random, n.capacity, n.foreignLoad = rand.New(rand.NewPCG(seed, 7)), 20*units.Mbit, 10*units.Mbit
+		n.runFor(15 * time.Second)
+		if result := n.runFor(time.Minute); result.badTime > time.Minute/10 {
+			t.Errorf("seed %d: outcome %+v beside foreign load, expected at most 6s of bad time", seed, result)
+		}
 	}
 }
