@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -103,7 +104,8 @@ func (r *Ramp) updateStatesLocked(now mesh.Time) {
 	r.isCurrent, r.oldestTime = true, r.ledgers[0].history[0].time.Add(-maxReferenceAge)
 	for uplink := range r.states {
 		state, samples := &r.states[uplink], r.ledgers[uplink].history
-		state.measuredRate = samples.findSample(now.Add(-measurementLag)).rate
+		// A group that moves to its standby counts twice for a tick.
+		state.measuredRate = samples[min(samples.findIndex(now.Add(-measurementLag)), len(samples)-1):].findMinRate()
 		state.increase, state.slope = state.measuredRate-samples.findMinRate(), samples.estimateSlope()
 		pooled := r.poolQueuesLocked(now, uplink)
 		state.queueMs, r.oldestTime = pooled.GrowthMs, min(r.oldestTime, pooled.OldestTime)
@@ -157,7 +159,7 @@ func (r *Ramp) reserve(now mesh.Time, priority int, demand wire.Demand) (result 
 		r.updateStatesLocked(now)
 	}
 	requested := r.recordRequestLocked(now, demand.Uplinks|demand.Alternatives)
-	windows := computeWindows(&r.states, requested, findEffectivePriority(&r.states, demand.Uplinks, priority))
+	windows := computeWindows(&r.states, requested, findEffectivePriority(&r.states, demand.Uplinks, priority), priority <= policy.LowestInteractivePriority)
 	available := demand.Uplinks &^ r.findClaimedUplinksLocked(now, priority)
 	var maxRoom units.Rate
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {

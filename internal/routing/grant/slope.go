@@ -7,17 +7,17 @@ import (
 
 const (
 	// Changes over differenceSpan are compared, because differences are free of the drift of the clocks. A shorter span has more noise.
-	differenceSpan = 400 * time.Millisecond
+	differenceSpan = time.Second
 	// minNoiseMs keeps a delay that happens not to change from proving an infinite capacity.
-	minNoiseMs = 0.05
+	minNoiseMs = 0.02
 	// The bound is at least the rise beyond recentNoiseMs in the last recentSpan, over a change of at least minRecentShare of the load.
 	recentSpan     = 150 * time.Millisecond
 	recentNoiseMs  = 0.15
 	minRecentShare = 0.1
 	// The bound of a slope is boundScore standard errors above its estimate, which is significant at significanceScore.
 	// Overlapping differences understate that error.
-	boundScore        = 1.0
-	significanceScore = 3.0
+	boundScore        = 2.0
+	significanceScore = 4.0
 )
 
 // slope is how fast the queue of an uplink grows with its load. The less capacity is spare, the faster. No formula for the queue is assumed.

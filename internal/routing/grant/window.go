@@ -30,6 +30,11 @@ const (
 	// It has at least floorShare of the initial window, so that an uplink can refute a wrong slope.
 	slopeGain  = 0.5
 	floorShare = 0.15
+
+	// Where queues grow with their load, the load that would add spareDelayMs at the bound of an uplink's slope is known to be spare.
+	// So much is admitted at once, up to spareLoadShare of the gateway's load.
+	spareDelayMs   = 1.0
+	spareLoadShare = 0.25
 )
 
 // uplinkState is what the history and the queue of one uplink show.
@@ -64,8 +69,8 @@ func findEffectivePriority(uplinks *[mesh.MaxUplinks]uplinkState, usable mesh.Up
 }
 
 // computeWindows divides the gateway's window among the uplinks that senders ask for, so that their queues grow alike.
-func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.UplinkSet, priority int) (windows [mesh.MaxUplinks]units.Rate) {
-	var totalRate, totalIncrease, maxCapacity, weightSum, requestedCount float64
+func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.UplinkSet, priority int, isInteractive bool) (windows [mesh.MaxUplinks]units.Rate) {
+	var totalRate, totalIncrease, maxCapacity, squareSum, requestedCount float64
 	var weights [mesh.MaxUplinks]float64
 	hasResponse := false
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
@@ -74,7 +79,7 @@ func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.Uplink
 		if requested.Contains(index) {
 			totalIncrease += float64(u.increase)
 			weights[index] = u.getHeadroom(priority) / u.slope.upperBound
-			weightSum, requestedCount, maxCapacity = weightSum+weights[index], requestedCount+1, max(maxCapacity, float64(u.capacity))
+			squareSum, requestedCount, maxCapacity = squareSum+weights[index]*weights[index], requestedCount+1, max(maxCapacity, float64(u.capacity))
 			hasResponse = hasResponse || u.slope.isSignificant || u.queueMs > lowestToleranceMs/2
 		}
 	}
@@ -83,12 +88,17 @@ func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.Uplink
 		if weight == 0 {
 			continue
 		}
-		u := &uplinks[index]
-		headroom, window := u.getHeadroom(priority), max(initial, growthFactor*totalIncrease)*weight/weightSum
+		// The slope of a nearly full link rises faster than it can be measured, so the squares leave most of the load to a wider one.
+		u, share := &uplinks[index], weight*weight/squareSum
+		headroom, window := u.getHeadroom(priority), share*max(initial, growthFactor*totalIncrease)
 		floor := headroom * floorShare * initial
 		switch {
 		case hasResponse:
 			window = min(window, max(slopeGain*weight*getToleranceMs(priority), floor))
+			// An uplink whose own queue has not responded may have one that shows nothing. Only interactive flows are worth that risk.
+			if u.slope.isSignificant || isInteractive {
+				window = max(window, min(spareDelayMs*weight, share*spareLoadShare*totalRate))
+			}
 		case requestedCount > 1:
 			window = headroom * max(blindShare*initial/requestedCount, blindGrowth*float64(u.measuredRate))
 		}
