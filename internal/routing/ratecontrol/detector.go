@@ -124,7 +124,8 @@ func (d *detector) evaluatePeriod(latest period, probeFloor *windowedMinimum, gr
 
 	isPoliced := isLossOnset || d.mayBePoliced(now) || group == groupPoliced && now >= d.toleranceEndTime
 	isActive := isPoliced || isQueueOnset || d.isCongested(now) || group != groupHealthy
-	hasQueue := isActive && d.queueDelay > lowestDelayTarget
+	// Jitter alone would end each such queue, which would pass for the effect of a cut.
+	hasQueue := isActive && d.queueDelay > max(lowestDelayTarget, d.noise)
 	isLossy := isPoliced && d.hasExcessLoss() || hasQueue && d.hasOnsetLoss()
 	// Outside an episode nobody yields, so the experiment only adopts a step of the delay.
 	d.updateExperiment(latest, hasQueue || d.queueDelay > delayTargets[firstLimitedPriority], isLossy)
@@ -194,15 +195,20 @@ func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
 	switch {
 	case hasDrained && d.experiment.testsPolicer() && isLossy:
 		hasDrained, d.experiment.wasDelayed = false, false // The loss remains to be explained.
-	case hasDrained && now.Sub(d.experiment.startTime) < minFeedbackDelay: // a spike, which ended before a cut could show
+	// A spike ends before a cut could show, and jitter sustains no queue beyond its noise.
+	case hasDrained && (now.Sub(d.experiment.startTime) < minFeedbackDelay || d.noise > lowestDelayTarget && d.experiment.maxSustainedDelay < d.noise):
 		d.rejectExperiment(now, &d.experiment, 1)
 	}
 	isInconclusive := d.experiment.hasTimedOut(now) && d.isVerdictPremature(now)
-	if isInconclusive || hasLossFallen || hasLossEnded || hasDrained || d.experiment.hasDelayFallen(d.queueDelay, d.noise) {
+	hasDelayFallen, previousEpisode := hasDrained || d.experiment.hasDelayFallen(d.queueDelay, d.noise), d.episode
+	if (isInconclusive || hasLossFallen && d.experiment.testsFullBuffer()) && !hasDelayFallen { // A rejection of the next one covers both.
+		previousEpisode = d.experiment.previousEpisode
+	}
+	if isInconclusive || hasLossFallen || hasLossEnded || hasDelayFallen {
 		d.experiment = experiment{}
 	}
 	if d.experiment.startTime == 0 && (isDelayed || isLossy && latest.lostCount > 0) {
-		d.experiment = experiment{startTime: now, previousEpisode: d.episode}
+		d.experiment = experiment{startTime: now, previousEpisode: previousEpisode}
 		d.experimentID = d.experimentID%wire.MaxExperimentID + 1
 	}
 	if d.experiment.startTime != 0 {
@@ -214,8 +220,9 @@ func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
 // isVerdictPremature reports whether other load may have replaced what the senders cut. A longer route
 // does not keep growing, and when many sites have just failed over to a link, their tests fill its buffer.
 func (d *detector) isVerdictPremature(now mesh.Time) bool {
-	isGrowing := d.queueDelay-d.experiment.midwayDelay > delayTargets[policy.DefaultPriority]
-	return isGrowing || d.experiment.testsFullBuffer() && now.Sub(d.silenceEndTime) < settlingDuration
+	isGrowing := d.queueDelay-d.experiment.midwayDelay > max(delayTargets[policy.DefaultPriority], d.noise)
+	isOverflowing := d.experiment.testsFullBuffer() && d.experiment.late.getBound(0) > collapseLoss
+	return isGrowing || isOverflowing && now.Sub(d.silenceEndTime) < settlingDuration
 }
 
 // rejectExperiment ends the effects of the latest experiment, at the sender with sendCount copies of a verdict.

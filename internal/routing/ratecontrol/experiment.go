@@ -67,12 +67,14 @@ func (e *experiment) hasDelayFallen(queueDelay, noise time.Duration) bool {
 	if e.maxSustainedDelay <= onsetDelay {
 		return !e.wasLossy && queueDelay < e.maxSustainedDelay-noise/2
 	}
-	return queueDelay < scaleDuration(e.maxSustainedDelay, progressFactor)
+	return queueDelay+noise/2 < scaleDuration(e.maxSustainedDelay, progressFactor)
 }
 
 // hasLossFallen needs a significant fall over many periods, because random loss often pauses, and reordering moves it between periods.
+// A buffer that loses under collapseLoss must drain instead, because any cut exceeds its overload.
 func (e *experiment) hasLossFallen(now mesh.Time) bool {
-	return e.getResponseTime(now, e.startTime) >= responseTimeout && e.late.getBound(1) < e.early.getBound(-1)*progressFactor
+	return e.getResponseTime(now, e.startTime) >= responseTimeout && e.late.getBound(1) < e.early.getBound(-1)*progressFactor &&
+		(!e.testsFullBuffer() || e.early.getBound(-1) > collapseLoss)
 }
 
 func (e *experiment) testsFullBuffer() bool { return e.wasLossy && e.maxSustainedDelay > onsetDelay }
