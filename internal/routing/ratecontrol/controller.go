@@ -252,7 +252,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 		return
 	}
 	if c.meter != nil && state.load.HasNonCriticalFlows {
-		state.sent.addReading(sample.EndTime, c.meter.ReadSentBytes(path))
+		state.sent.addReading(sample.EndTime, c.meter.ReadSentBytes(path), state.limiter.getSignal(now))
 	}
 	period, isComplete := state.detector.addSample(sample)
 	if !isComplete {

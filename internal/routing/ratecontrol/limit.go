@@ -30,6 +30,8 @@ const (
 	backoffShare = 0.03
 	// The growth of a queue is a link's overload only within these bounds. Beyond them it is a step or noise.
 	minQueueGrowth, maxQueueGrowth = -0.9, 0.5
+	// maxSteadyGrowth covers the noise in the growth of a full buffer.
+	maxSteadyGrowth = 0.1
 	// One experiment cuts at most experimentCutFactor times its mean cut, which alone should have ended the overload.
 	experimentCutFactor = 2
 	// A full buffer that loses over collapseLoss is exempt, because the tests that such loss provokes add to its load.
@@ -65,6 +67,11 @@ type signal struct {
 	growth     float64 // of queueDelay, per second: the fraction by which the link is overloaded
 	loss       float64
 	period     time.Duration // of the report
+}
+
+// isBufferFull reports whether a long queue neither grows nor drains.
+func (s signal) isBufferFull() bool {
+	return s.queueDelay > 2*onsetDelay && math.Abs(s.growth) < maxSteadyGrowth
 }
 
 // classLimit is the limit of one priority on one path. The zero value is no limit. Rates are in bit/s.
@@ -111,11 +118,12 @@ func (c *classLimit) adjust(now mesh.Time, elapsedTime time.Duration, priority i
 		}
 		return
 	}
-	if c.rate == 0 {
+	// A limit above the rate of its flows drains nothing, so it starts again from that rate.
+	if isIneffective := c.cuts.count > 0 && congestion.isBufferFull() && demand > 0 && overshootFactor*demand < c.rate; c.rate == 0 || isIneffective {
 		if demand == 0 {
 			return
 		}
-		c.rate, c.estimate, c.proven.rate = demand, demand, demand
+		*c = classLimit{rate: demand, estimate: demand, proven: provenRate{rate: demand}}
 	}
 	c.proven.addCongestedStep(elapsedTime, min(c.rate, demand), congestion)
 	drainCut := gain * excessDelay.Seconds() / drainTime.Seconds()

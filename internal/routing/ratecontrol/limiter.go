@@ -2,6 +2,7 @@ package ratecontrol
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -177,9 +178,12 @@ type usage struct {
 	readTime  mesh.Time
 	rates     priorityRates
 	peakTimes [mesh.PriorityCount]mesh.Time // when each rate last rose
+	// recentRates holds those of the latest readings, which span more than the pause of TCP after a loss.
+	recentRates [mesh.PriorityCount][3]units.Rate
 }
 
-func (u *usage) addReading(readTime mesh.Time, bytes mesh.SentBytes) {
+// addReading takes the present signal of the path.
+func (u *usage) addReading(readTime mesh.Time, bytes mesh.SentBytes, congestion signal) {
 	duration := readTime.Sub(u.readTime)
 	if duration <= 0 {
 		return
@@ -200,6 +204,13 @@ func (u *usage) addReading(readTime mesh.Time, bytes mesh.SentBytes) {
 			u.rates[priority], u.peakTimes[priority] = rate, readTime
 		} else if float64(previous) < minIdleRate || readTime.Sub(u.peakTimes[priority]) > holdDuration {
 			u.rates[priority] = (rate + previous) / 2
+		}
+		recent := &u.recentRates[priority]
+		copy(recent[1:], recent[:])
+		recent[0] = rate
+		// A link whose buffer stays full has not stalled. It delivers what is sent now, and not the burst that filled the buffer.
+		if congestion.isBufferFull() && rate > 0 {
+			u.rates[priority] = min(u.rates[priority], slices.Max(recent[:]))
 		}
 	}
 	u.bytes, u.readTime = bytes, readTime
