@@ -26,6 +26,7 @@ import (
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/routing/announce"
 	"pathmesh.example/pathmesh/internal/routing/budget"
+	"pathmesh.example/pathmesh/internal/routing/capacity"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/probe"
@@ -108,19 +109,20 @@ type Gateway struct {
 
 	withdrawnServices []mesh.ServiceID
 
-	queries   *query.Service
-	plane     *replication.Plane
-	shards    *shard.Set
-	transport *shard.Transport
-	prober    *probe.Prober
-	steering  *steering.Steering
-	flows     *flow.Table
-	groups    *pathgroup.Table
-	adapter   *legacy.Adapter
-	routes    *rib.RIB
-	speaker   *announce.Speaker
-	budget    *budget.Budget
-	copyMeter mesh.CopyMeter // the data plane, if it is one
+	queries    *query.Service
+	plane      *replication.Plane
+	shards     *shard.Set
+	transport  *shard.Transport
+	prober     *probe.Prober
+	steering   *steering.Steering
+	capacities *capacity.Tester
+	flows      *flow.Table
+	groups     *pathgroup.Table
+	adapter    *legacy.Adapter
+	routes     *rib.RIB
+	speaker    *announce.Speaker
+	budget     *budget.Budget
+	copyMeter  mesh.CopyMeter // the data plane, if it is one
 
 	enrollments *enrollment.Server
 
@@ -174,10 +176,11 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
 	})
 	g.startRouting(now, active, &options)
+	g.capacities = capacity.NewTester(g.transport)
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
-		Budget: g.budget, Grants: g.newGrantHolder(), Standbys: g.shards,
+		Budget: g.budget, Grants: g.newGrantHolder(), Standbys: g.shards, Capacities: g.capacities,
 	})
 	g.startFlows(now, source, &options)
 	g.SetAcceptsCopies(false)
@@ -302,6 +305,7 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
 		probes.SetDataPlane(dataPlane)
 	}
 	g.attachRateLimiter(dataPlane)
+	g.capacities.SetDataPlane(dataPlane)
 	g.standbyCopier, _ = dataPlane.(mesh.StandbyCopier)
 	g.applyStandby()
 	g.lossRepairer, _ = dataPlane.(mesh.LossRepairer)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/capacity"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -49,6 +50,9 @@ type Load struct {
 	SaturationTime mesh.Time
 	// PacketCount is the number of the path's own packets within the window, of which LostCount were lost.
 	PacketCount, LostCount float64
+	// CapacityVerdict is that of a test which began at CapacityTestTime.
+	CapacityVerdict  capacity.Verdict
+	CapacityTestTime mesh.Time
 }
 
 // IsSaturated reports whether the flows on the path have lately reached a bottleneck.
@@ -145,13 +149,19 @@ func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 			widest, minRate = path, rate
 		}
 	}
-	switch {
+	// A flow that has moved before may be about to return to a throttled or a lossy line.
+	switch mayReturn := group.IsRateMeasured && group.HasMoved; {
 	case widest == nil:
-	case group.IsRateMeasured && group.HasMoved && widest.PacketCount < minLossPacketCount: // It may be the lossy line that they have left.
+	case mayReturn && widest.CapacityVerdict != capacity.VerdictPassed:
+		plan.CapacityTest = widest
+	case mayReturn && widest.PacketCount < minLossPacketCount:
 		plan.Boosts, plan.BoostDuration = append(plan.Boosts, widest), 2*ReviewInterval
 	case widest.IsReady(now):
 		p.candidates = append(p.candidates[:0], p.Evaluate(widest, group.Policy))
 		plan.Reason, plan.Targets, plan.OldestTime = mesh.ReasonCongestion, p.candidates, widest.Estimate.OldestTime
+		if mayReturn {
+			plan.OldestTime = min(plan.OldestTime, widest.CapacityTestTime)
+		}
 		if group.isAtBottleneck(now) {
 			plan.OldestTime = min(plan.OldestTime, current.Estimate.OldestTime, cmp.Or(group.SaturationTime, now))
 		}
@@ -171,7 +181,7 @@ func (g *Group) predictRate(now mesh.Time, target *PathState) units.Rate {
 		return max(target.SpareCapacity, target.divideCapacity(g.FastestRate, g.FastestRate))
 	case !g.IsRateMeasured:
 		return target.SpareCapacity
-	case target.IsSaturated(now), g.isAtBottleneck(now) && g.mayShareBottleneck(target):
+	case target.IsSaturated(now), target.CapacityVerdict == capacity.VerdictFailed, g.isAtBottleneck(now) && g.mayShareBottleneck(target):
 		return 0
 	case target.LostCount <= 0 || target.PacketCount <= 0:
 		return target.SpareCapacity

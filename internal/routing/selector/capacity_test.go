@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/capacity"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -20,6 +21,10 @@ func withPackets(packetCount, lostCount float64) option {
 	return func(s *selector.PathState) { s.PacketCount, s.LostCount = packetCount, lostCount }
 }
 
+func withVerdict(verdict capacity.Verdict) option {
+	return func(s *selector.PathState) { s.CapacityVerdict, s.CapacityTestTime = verdict, subtractAge(time.Second) }
+}
+
 // newTransfer returns a group with one flow, which has all of the measured rate of the first of states.
 func newTransfer(flowPolicy *policy.Policy, states ...selector.PathState) *selector.Group {
 	group, rate := newGroup(flowPolicy, 0, states), states[0].Rate
@@ -31,6 +36,7 @@ func newTransfer(flowPolicy *policy.Policy, states ...selector.PathState) *selec
 func TestTransferIsJudgedByTheRateThatItsPathDelivers(t *testing.T) {
 	throttled := newPath(mpls, 20, withCapacity(30*units.Mbit, units.Mbit), withSaturation)
 	idle, moved := withCapacity(12*units.Mbit, 0), outcome{reason: mesh.ReasonCongestion, target: isp}
+	passed := withVerdict(capacity.VerdictPassed)
 	hasMoved := func(g *selector.Group) { g.HasMoved = true }
 	for name, testCase := range map[string]struct {
 		current, target selector.PathState
@@ -48,8 +54,10 @@ func TestTransferIsJudgedByTheRateThatItsPathDelivers(t *testing.T) {
 		"metered target":      {throttled, newPath(lte, 30, idle), nil, outcome{}},
 		"held":                {throttled, newPath(isp, 30, idle), func(g *selector.Group) { g.IsHeld = true }, outcome{}},
 		"lossy target":        {throttled, newPath(isp, 100, idle, withPackets(300, 6)), nil, outcome{}},
-		"return, few samples": {throttled, newPath(isp, 30, idle, withPackets(20, 0)), hasMoved, outcome{boosts: []mesh.Path{isp}}},
-		"return, no loss":     {throttled, newPath(isp, 30, idle, withPackets(300, 0)), hasMoved, moved},
+		"return, few samples": {throttled, newPath(isp, 30, idle, passed, withPackets(20, 0)), hasMoved, outcome{boosts: []mesh.Path{isp}}},
+		"return, no loss":     {throttled, newPath(isp, 30, idle, passed, withPackets(300, 0)), hasMoved, moved},
+		"return, untested":    {throttled, newPath(isp, 30, idle, withPackets(300, 0)), hasMoved, outcome{}},
+		"failed test":         {throttled, newPath(isp, 30, idle, withVerdict(capacity.VerdictFailed)), nil, outcome{}},
 	} {
 		group := newTransfer(bulk, testCase.current, testCase.target)
 		if testCase.modify != nil {
@@ -57,6 +65,9 @@ func TestTransferIsJudgedByTheRateThatItsPathDelivers(t *testing.T) {
 		}
 		_, plan := newPlanner().Step(now, *group)
 		expectOutcome(t, name, plan, testCase.expected)
+		if hasTest := plan.CapacityTest != nil; hasTest != (name == "return, untested") {
+			t.Errorf("%s: capacity test %t, expected one only before an untested return", name, hasTest)
+		}
 	}
 }
 

@@ -147,6 +147,8 @@ type Plan struct {
 	BoostDuration time.Duration // beyond the next tick
 	// RetestsCurrent asks for one request on the present path, whatever its state, and RetestsSite for one on every path to its site.
 	RetestsCurrent, RetestsSite bool
+	// CapacityTest is a path that must show that it can carry Group.FastestRate. It may be nil.
+	CapacityTest *PathState
 	// Confirmation is a path whose failure, if it has failed, must stay confirmed (P5). It may be nil.
 	Confirmation *PathState
 	Search       Search

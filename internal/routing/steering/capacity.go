@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/capacity"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
@@ -87,6 +89,7 @@ func (s *Steering) describeCapacities(now mesh.Time, group *flow.Group, describe
 		state.SpareCapacity = min(used.selectMin(local.Add(localRate, -1)), used.selectMin(remote.Add(remoteRates[state.Path.Remote], -1)))
 		if monitor := s.prober.MonitorPath(state.Path); monitor != nil && described.IsRateMeasured {
 			state.PacketCount, state.LostCount = monitor.Samples().CountOwnPackets(now)
+			state.CapacityVerdict, state.CapacityTestTime = s.capacities.GetVerdict(now, state.Path)
 		}
 	}
 }
@@ -99,6 +102,15 @@ func (s *Steering) describeCapacity(state *selector.PathState, used directions) 
 		state.SaturationTime = u.monitor.SaturationTime()
 	}
 	return local, remote
+}
+
+// testCapacity starts the test of target for one flow of group.
+func (s *Steering) testCapacity(now mesh.Time, group *flow.Group, target *selector.PathState) {
+	used := findDirections(group.DuplexRate())
+	s.capacities.StartTest(now, capacity.Request{
+		Path: target.Path, Rate: max(group.Rate(), group.PeakRate()) / units.Rate(max(group.FlowCount(), 1)),
+		RoundTrip: min(target.Timeout, time.Second), IsOutbound: used.isSent, IsInbound: used.isReceived,
+	})
 }
 
 // findFastestMember returns the member of group with the highest rate.

@@ -88,6 +88,9 @@ func (s *Steering) requestGroupMeasurements(now mesh.Time, plan *selector.Plan, 
 	if plan.RetestsCurrent && u.monitor != nil {
 		s.prober.Retest(now, u.monitor)
 	}
+	if plan.CapacityTest != nil {
+		s.testCapacity(now, group, plan.CapacityTest)
+	}
 	if plan.RetestsSite {
 		s.prober.RetestPeer(now, s.prober.FindPeer(u.path.Site))
 	}

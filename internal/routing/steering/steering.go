@@ -16,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/budget"
+	"pathmesh.example/pathmesh/internal/routing/capacity"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
@@ -28,27 +29,29 @@ const PeerIdleTimeout = 5 * time.Minute
 
 // Options configures a Steering.
 type Options struct {
-	Strategy selector.Strategy
-	Config   *config.Config
-	Random   *rand.Rand
-	Prober   *probe.Prober
-	Sender   pathgroup.Sender
-	Budget   *budget.Budget
-	Grants   *grant.Holder // may be nil
-	Standbys Standbys
+	Strategy   selector.Strategy
+	Config     *config.Config
+	Random     *rand.Rand
+	Prober     *probe.Prober
+	Sender     pathgroup.Sender
+	Budget     *budget.Budget
+	Grants     *grant.Holder // may be nil
+	Standbys   Standbys
+	Capacities *capacity.Tester
 }
 
 // Steering implements flow.Selector.
 type Steering struct {
-	strategy selector.Strategy
-	config   *config.Config
-	random   *rand.Rand
-	prober   *probe.Prober
-	sender   pathgroup.Sender
-	planner  *selector.Planner
-	table    *flow.Table
-	grants   *grant.Holder
-	standbys Standbys
+	strategy   selector.Strategy
+	config     *config.Config
+	random     *rand.Rand
+	prober     *probe.Prober
+	sender     pathgroup.Sender
+	planner    *selector.Planner
+	table      *flow.Table
+	grants     *grant.Holder
+	standbys   Standbys
+	capacities *capacity.Tester
 
 	budget        *budget.Budget
 	acceptsCopies bool
@@ -90,7 +93,7 @@ func New(now mesh.Time, options Options) *Steering {
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
 		planner: selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
 		budget:  options.Budget,
-		grants:  options.Grants, standbys: options.Standbys,
+		grants:  options.Grants, standbys: options.Standbys, capacities: options.Capacities,
 		inUseByPath:        make(map[mesh.Path]*pathInUse),
 		services:           make(map[serviceKey]serviceChoice),
 		searches:           make(map[searchKey]*pathSearch),
@@ -118,6 +121,9 @@ func (s *Steering) SetEnabled(now mesh.Time, isEnabled bool) {
 // SetConfig activates next. The prober must have activated it before.
 func (s *Steering) SetConfig(now mesh.Time, next *config.Config) {
 	s.markReplacedPaths(now, next)
+	if !next.SharesInventory(s.config) {
+		s.capacities.Reset()
+	}
 	s.config = next
 	s.grants.SetConfig(next)
 	clear(s.services)
@@ -152,6 +158,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.expireAlternativeWaits(now)
 	s.expireReplacedPaths(now)
 	s.expireSilentSites()
+	s.capacities.Tick(now)
 	s.announceCopyStates()
 	s.prober.SetMoveDuration(s.estimateMoveDuration())
 	clear(s.services)
