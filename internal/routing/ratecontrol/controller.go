@@ -90,6 +90,16 @@ type pathState struct {
 	sent     usage
 }
 
+// setLoad tells the detector of a transfer that begins, whose packets may fill a buffer before their rate has shown a surge.
+func (s *pathState) setLoad(now mesh.Time, load flow.Load) {
+	for priority := firstLimitedPriority; priority < mesh.PriorityCount; priority++ {
+		if float64(load.Rates[priority]) > surgeFactor*float64(s.load.Rates[priority])+minLoadSurge {
+			s.detector.loadSurgeEndTime = now.Add(loadSurgeDuration)
+		}
+	}
+	s.load, s.loadTime = load, now
+}
+
 // getDemand returns the outbound rates: the measured ones of non-critical flows if there are any, and otherwise the declared ones.
 func (s *pathState) getDemand() priorityRates {
 	demand := s.load.Rates
@@ -227,7 +237,8 @@ func (c *Controller) Tick(now mesh.Time) {
 		c.deleteUnusedState(now)
 	}
 	for _, state := range c.changedPaths {
-		state.load, state.loadTime, state.hasChanged = c.options.Flows.MeasureLoad(state.path), now, false
+		state.setLoad(now, c.options.Flows.MeasureLoad(state.path))
+		state.hasChanged = false
 	}
 	c.changedPaths = nil
 	// Without any congestion a scan only refreshes the loads, and would take a hub a tenth of its time.
@@ -273,7 +284,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 // updateMembership adds the evidence of both directions to the path's groups. It returns false if the path needs no more ticks.
 func (c *Controller) updateMembership(now mesh.Time, state *pathState) bool {
 	if state.limiter.hasLimits() || state.limiter.hasOwnReports(now) || now.Sub(state.loadTime) >= loadRefreshInterval {
-		state.load, state.loadTime = c.options.Flows.MeasureLoad(state.path), now
+		state.setLoad(now, c.options.Flows.MeasureLoad(state.path))
 	}
 	if state.load.HasFlows {
 		state.lastFlowTime = now

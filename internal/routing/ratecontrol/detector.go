@@ -24,6 +24,9 @@ const (
 	settlingDuration = 2 * (lossResponseTimeout + maxPeriod + controlInterval)
 	// surgeFactor is the growth of a path's packet rate that can explain a step of its delay.
 	surgeFactor = 1.5
+	// A like growth of the rate of its flows, by at least minLoadSurge bit/s, explains one for loadSurgeDuration.
+	minLoadSurge      = 4e6
+	loadSurgeDuration = 2 * time.Second
 	// episodeTimeout ends an episode without a report. It outlasts the senders' pause between two tests of a link's rate.
 	episodeTimeout = 15 * time.Second
 	// verdictCount copies of a verdict are sent, because the loss that it accepts may take one.
@@ -64,6 +67,7 @@ type detector struct {
 	delayedCount, lossyCount int       // the consecutive periods above onsetDelay, and with loss
 
 	standingDuration time.Duration // for which the queue has exceeded onsetDelay
+	loadSurgeEndTime mesh.Time
 	rise             delayRise
 	stalls           stallFilter
 	spikes           spikeFilter
@@ -247,13 +251,14 @@ func (d *detector) takeVerdict() (verdict wire.CongestionReport, isDue bool) {
 func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isQueueOnset, isLossOnset bool) {
 	previousDelay, previousRate := d.queueDelay, d.packetRate
 	d.noise = d.updateQueueDelay(latest, probeFloor)
-	hasSurged := d.updatePacketRate(latest)
+	hasLoadSurged := latest.endTime < d.loadSurgeEndTime
+	hasSurged := d.updatePacketRate(latest) || hasLoadSurged
 	isStep := d.rise.addPeriod(latest, previousRate, d.spikes.previousDelay, d.queueDelay, d.noise)
 	followsSilence := latest.endTime.Add(-latest.duration) <= d.silenceEndTime
 	if filtered := d.spikes.filterDelay(latest, d.queueDelay, d.noise, hasSurged || followsSilence); filtered != d.queueDelay {
 		d.queueDelay, d.delayedCount, d.standingDuration = filtered, 0, 0
 	}
-	if isStep && !d.isCongested(latest.endTime) {
+	if isStep && !hasLoadSurged && !d.isCongested(latest.endTime) {
 		d.resetBaselines(probeFloor)
 	}
 	d.updateLoss(latest)
