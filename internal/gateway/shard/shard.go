@@ -107,6 +107,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 	})
 	s.grants, s.queues = grant.NewIssuer(set.ramp, index, s.transport), grant.NewQueueMeter()
 	s.standbys, s.repairs = s.newStandbyController(), s.newRepairController()
+	s.grants.IsCopied = s.standbys.IsCopied
 	return s, nil
 }
 

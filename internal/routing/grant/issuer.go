@@ -16,6 +16,9 @@ type Issuer struct {
 	shardIndex int
 	ramp       *Ramp
 	sender     Sender
+	// IsCopied reports whether the load of site and priority has a standby, or waits for one. A request that crossed the notice
+	// of that would count the load twice. IsCopied may be nil.
+	IsCopied func(now mesh.Time, site mesh.SiteID, priority int) bool
 
 	requestsBySite map[mesh.SiteID]*request
 	requests       []*request // in order of arrival
@@ -54,7 +57,7 @@ func (i *Issuer) HandleRequest(now, arrivalTime mesh.Time, path mesh.Path, messa
 			waiting.Demands[priority], waiting.demandTimes[priority] = demand, arrivalTime
 		}
 	}
-	if !i.serveRequest(now, waiting) {
+	if i.expireDemands(now, waiting); !i.serveRequest(now, waiting) {
 		i.sendGrant(now, waiting, wire.Grant{})
 	}
 }
@@ -66,7 +69,7 @@ func (i *Issuer) Tick(now mesh.Time, queues *[mesh.MaxUplinks]Queue) {
 		return
 	}
 	for _, waiting := range i.requests {
-		waiting.expireDemands(now)
+		i.expireDemands(now, waiting)
 	}
 	for priority := range mesh.PriorityCount {
 		i.ramp.setBacklog(i.shardIndex, i.findBacklog())
@@ -95,10 +98,11 @@ func (i *Issuer) findBacklog() (result backlog) {
 	return result
 }
 
-func (r *request) expireDemands(now mesh.Time) {
-	for priority, demandTime := range r.demandTimes {
-		if now.Sub(demandTime) >= requestLifetime {
-			r.Demands[priority] = wire.Demand{}
+func (i *Issuer) expireDemands(now mesh.Time, waiting *request) {
+	for priority, demandTime := range waiting.demandTimes {
+		demand := &waiting.Demands[priority]
+		if now.Sub(demandTime) >= requestLifetime || demand.Uplinks != 0 && i.IsCopied != nil && i.IsCopied(now, waiting.path.Site, priority) {
+			*demand = wire.Demand{}
 		}
 	}
 }

@@ -105,7 +105,7 @@ func (r *Ramp) updateStatesLocked(now mesh.Time) {
 	for uplink := range r.states {
 		state, samples := &r.states[uplink], r.ledgers[uplink].history
 		// A group that moves to its standby counts twice for a tick.
-		state.measuredRate = samples[min(samples.findIndex(now.Add(-measurementLag)), len(samples)-1):].findMinRate()
+		state.measuredRate = min(samples.findSample(now.Add(-measurementLag)).rate, samples.findSample(now).rate)
 		state.increase, state.slope = state.measuredRate-samples.findMinRate(), samples.estimateSlope()
 		pooled := r.poolQueuesLocked(now, uplink)
 		state.queueMs, r.oldestTime = pooled.GrowthMs, min(r.oldestTime, pooled.OldestTime)

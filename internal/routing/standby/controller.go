@@ -287,5 +287,18 @@ func (c *Controller) FindStandby(now mesh.Time, path mesh.Path, priority int) (s
 	return e.applied[priority], e.choice.Waiting.Contains(priority) && now.Sub(e.startTime) < maxWaitDuration
 }
 
+// IsCopied reports whether site has flows of priority on suspect paths, and all of them have a standby or wait for one.
+func (c *Controller) IsCopied(now mesh.Time, site mesh.SiteID, priority int) (isCopied bool) {
+	for _, monitor := range c.options.Probes.FindPeer(site).Monitors() {
+		if e := c.episodesByPath[monitor.Path]; e != nil && e.rates[priority] > 0 {
+			if standby, isWaiting := c.FindStandby(now, monitor.Path, priority); standby.Site == 0 && !isWaiting {
+				return false
+			}
+			isCopied = true
+		}
+	}
+	return isCopied
+}
+
 // GetCopyRates returns the rate of the copies on each local uplink, in each direction, as of the latest tick.
 func (c *Controller) GetCopyRates() [mesh.MaxUplinks]units.Rate { return c.copyRates }
