@@ -18,6 +18,8 @@ type Group struct {
 	// PendingMove is a decision that has not taken effect, or the zero value. See Plan.IsTentative for IsMoveTentative.
 	PendingMove     mesh.Decision
 	IsMoveTentative bool
+	// PendingEffectTime is the Plan.EffectTime of PendingMove.
+	PendingEffectTime mesh.Time
 
 	// IsDwelling is true if the flows are within their dwell time.
 	IsDwelling bool

@@ -116,6 +116,7 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	if group.Service.IsSiteRemoved {
 		remainingTime = 0
 	}
+	plan.CancelsMove = remainingTime > 0 && group.isLeavingSilentSite() && now.Add(remainingTime) > group.PendingEffectTime
 	if remainingTime > searchTimeout {
 		return
 	}
@@ -126,8 +127,15 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	plan.Search = SearchNone
 	p.planFailover(now, group, group.Service.OtherPaths, plan)
 	plan.Search, plan.SearchesOtherSites = max(search, plan.Search), plan.Search != SearchNone
-	if remainingTime > 0 {
-		plan.Reason, plan.Targets, plan.RetryTime = mesh.ReasonPending, nil, now.Add(remainingTime)
+	// The move needs a round trip to the new site, so it is decided that much before it may take effect.
+	var leadDuration time.Duration
+	if len(plan.Targets) > 0 {
+		leadDuration = plan.Targets[0].Timeout
+	}
+	if remainingTime > leadDuration {
+		plan.Reason, plan.Targets, plan.RetryTime = mesh.ReasonPending, nil, now.Add(remainingTime-leadDuration)
+	} else if remainingTime > 0 {
+		plan.EffectTime, plan.RetryTime = now.Add(remainingTime), now.Add(remainingTime)
 	}
 }
 

@@ -154,6 +154,8 @@ type Plan struct {
 	Search       Search
 	// SearchesOtherSites extends Search to the other sites of the service.
 	SearchesOtherSites bool
+	// EffectTime is the earliest at which the move may take effect, or 0.
+	EffectTime mesh.Time
 	// RetryTime is when a wait ends, if that is before the next tick or answer. Otherwise it is 0.
 	RetryTime mesh.Time
 }

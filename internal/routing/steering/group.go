@@ -24,7 +24,9 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
 		IsDwelling: group.IsDwelling(now),
 	}
-	described.PendingMove, described.IsMoveTentative = s.GetPendingMove(group)
+	if move := s.findPendingMove(group); move != nil {
+		described.PendingMove, described.IsMoveTentative, described.PendingEffectTime = move.Decision.Decision, move.isTentative, move.effectTime
+	}
 	return described
 }
 

@@ -27,6 +27,7 @@ type pendingMove struct {
 	pathgroup.Decision
 	group       *flow.Group // nil once the move has ended
 	startTime   mesh.Time   // of the first decision for its path
+	effectTime  mesh.Time   // see selector.Plan.EffectTime
 	isTentative bool        // it waits for a plan that makes it final
 }
 
@@ -55,7 +56,7 @@ func (s *Steering) isOtherGroupLeaving(group *flow.Group) bool {
 
 // requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
 func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.Decision, plan *selector.Plan) {
-	next, current := pendingMove{group: group, startTime: now, isTentative: plan.IsTentative}, s.findPendingMove(group)
+	next, current := pendingMove{group: group, startTime: now, effectTime: plan.EffectTime, isTentative: plan.IsTentative}, s.findPendingMove(group)
 	if current != nil && current.Path == decision.Path {
 		next.startTime = current.startTime
 	}
@@ -74,16 +75,23 @@ func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.D
 	s.inUseByPath[group.Path].isStale = true
 }
 
-// tryMove passes move to the guard, and reports whether it must wait for a probe that is in flight.
+// tryMove passes move to the guard, and reports whether it must wait for its effectTime or for a probe that is in flight.
 func (s *Steering) tryMove(now mesh.Time, move *pendingMove) (mustWait bool) {
 	startsCopies := move.Reason == mesh.ReasonWithinSLA && move.Second.IsActive()
 	if startsCopies && s.getLocalCopyState(move.Second.Path.Local) == mesh.CopiesFull {
 		return false
 	}
 	group := move.group
+	// The guard would ask for the answer on the second path only once the move is due.
+	if second := move.Second.Path; now < move.effectTime && second.Site != 0 && s.GetEvidence(now, second).RoundTripTime < move.startTime {
+		s.RequestRoundTrip(now, second)
+	}
 	// A change of site resets connections and may have no way back, so it needs a round trip that began after the decision.
 	if !s.config.IsSameSite(move.Path.Site, group.Path.Site) && s.GetEvidence(now, move.Path).RoundTripTime < move.startTime {
 		s.RequestRoundTrip(now, move.Path)
+		return true
+	}
+	if now < move.effectTime {
 		return true
 	}
 	err := s.table.MoveGroup(now, group, move.Decision)
