@@ -174,8 +174,9 @@ func (t *test) computeVerdict(now mesh.Time) Verdict {
 	if t.IsOutbound {
 		deliveredCount = t.outbound.latest - t.outbound.initial
 	}
-	if t.IsInbound {
-		deliveredCount = min(deliveredCount, t.inbound.latest-t.inbound.initial)
+	// Even a throttled line delivers some padding, so none means that the remote data plane ignores the requests.
+	if inboundCount := t.inbound.latest - t.inbound.initial; t.IsInbound && inboundCount > 0 {
+		deliveredCount = min(deliveredCount, inboundCount)
 	}
 	switch elapsed := now.Sub(t.startTime); {
 	case t.startTime == 0 && now.Sub(t.requestTime) < lagCount*maxLag:

@@ -31,12 +31,13 @@ type packet struct {
 // endpoint is a site and its outbound link. It is the grant.Peers and the mesh.DataPlane of its tester.
 type endpoint struct {
 	*capacity.Tester
-	network       *network
-	rate          units.Rate
-	idleTime      mesh.Time // when the link's queue is empty
-	inFlight      []packet
-	paddingCount  int
-	receivedCount uint32
+	network        *network
+	rate           units.Rate
+	idleTime       mesh.Time // when the link's queue is empty
+	inFlight       []packet
+	paddingCount   int
+	ignoresPadding bool
+	receivedCount  uint32
 }
 
 type network struct {
@@ -69,6 +70,9 @@ func (e *endpoint) Send(_ mesh.Time, _ mesh.Path, _ mesh.Urgency, message []byte
 }
 
 func (e *endpoint) SendPadding(_ mesh.Path, packetCount int) {
+	if e.ignoresPadding {
+		return
+	}
 	for range packetCount {
 		e.paddingCount++
 		e.enqueuePacket(paddingSize, nil)
@@ -174,12 +178,13 @@ func TestVerdictExpiresWithItsOldestSample(t *testing.T) {
 func TestSiteWithoutSupportDoesNotHoldTheTransferBack(t *testing.T) {
 	for name, modify := range map[string]func(*network){
 		"feature level 4": func(n *network) { n.featureLevel = 4 },
+		"padding ignored": func(n *network) { n.remote.ignoresPadding = true },
 		"no data plane":   func(n *network) { n.remote.SetDataPlane(nil) },
 	} {
 		n := newNetwork(units.Gbit, units.Gbit, 20*time.Millisecond)
 		modify(n)
-		if verdict := n.runTest(true, true); verdict != capacity.VerdictPassed || n.local.paddingCount > 0 {
-			t.Errorf("%s: verdict %d after %d padding packets, expected a pass without any", name, verdict, n.local.paddingCount)
+		if verdict := n.runTest(false, true); verdict != capacity.VerdictPassed || n.remote.paddingCount > 0 {
+			t.Errorf("%s: verdict %d after %d padding packets, expected a pass without any", name, verdict, n.remote.paddingCount)
 		}
 	}
 }
