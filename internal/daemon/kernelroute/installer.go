@@ -300,6 +300,7 @@ func (i *Installer) runPass(readsKernel bool) (announced []rtnl.Entry, hasRead, 
 	segmentErr := i.kernel.prepareSegments(planner)
 	if result.segments = planner.buildPlan(result.guard); !result.isCatchingUp {
 		result.guard.Tracking = planner.describeTracking()
+		segmentErr = cmp.Or(segmentErr, i.kernel.deleteAbandonedDevices(planner.segments))
 	}
 
 	// The file comes first, so that a boot guards every prefix that has carried a packet.

@@ -104,6 +104,6 @@ func RemoveGuard() error {
 		return errors.Join(
 			newAnnouncer(k.conn).ReplaceEntries(context.Background(), k.announced, &announcement{config: config.NewEmpty()}),
 			learned.ReplaceRoutes(context.Background(), learnedPlan{}),
-			applyState(k.conn, k.installed, kernelState{}), kernelfilter.Remove())
+			applyState(k.conn, k.installed, kernelState{}), k.deleteAbandonedDevices(nil), kernelfilter.Remove())
 	})
 }

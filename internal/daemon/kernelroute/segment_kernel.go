@@ -9,6 +9,9 @@ import (
 	"os"
 	"slices"
 
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -53,6 +56,21 @@ func (k *kernel) prepareSegments(planner *segmentPlanner) (err error) {
 					err = cmp.Or(err, k.conn.SetLinkSetting(link.Index, setting))
 				}
 			}
+		}
+	}
+	return err
+}
+
+// deleteAbandonedDevices deletes the devices that a crash has left, other than those of segments. They have no queue, and so no carrier.
+func (k *kernel) deleteAbandonedDevices(segments []*segmentState) (err error) {
+	for _, link := range k.reading.links {
+		isNeeded := slices.ContainsFunc(segments, func(segment *segmentState) bool { return segment.device.Index == link.Index })
+		if !isSegmentDevice(link) || link.IsUp || isNeeded {
+			continue
+		}
+		deleteErr := netlink.LinkDel(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: link.Index}})
+		if deleteErr != nil && !errors.Is(deleteErr, unix.ENODEV) {
+			err = fmt.Errorf("delete interface %s, whose segment the site no longer has: %w", link.Name, deleteErr)
 		}
 	}
 	return err

@@ -50,6 +50,8 @@ type tunInterface struct {
 	queues []*frameReader
 	// outputs are detached from the interface's queues. The kernel would otherwise move each flow to the queue that wrote its replies.
 	outputs []*tunOutput
+	// sharedOutput is a duplicate of the first queue, for as long as there are no outputs. It may be nil.
+	sharedOutput *tunOutput
 }
 
 // tunOutput coalesces and writes packets for one goroutine at a time.
@@ -109,6 +111,10 @@ func (i *tunInterface) WriteFrame(frame []byte) error {
 
 // lockOutput waits only if all outputs are in use.
 func (i *tunInterface) lockOutput() *tunOutput {
+	if len(i.outputs) == 0 {
+		i.sharedOutput.mutex.Lock()
+		return i.sharedOutput
+	}
 	for _, output := range i.outputs {
 		if output.mutex.TryLock() {
 			return output
@@ -120,6 +126,9 @@ func (i *tunInterface) lockOutput() *tunOutput {
 }
 
 func (i *tunInterface) Close() (err error) {
+	if i.sharedOutput != nil {
+		err = i.sharedOutput.Close()
+	}
 	for _, output := range i.outputs {
 		err = errors.Join(err, output.Close())
 	}
@@ -129,12 +138,14 @@ func (i *tunInterface) Close() (err error) {
 	return err
 }
 
-// createInterface leaves the offloads off until the first write if isLazy, which suits the many devices of the segments.
-// It continues with the inherited queues of the interface, if there are any.
+// createInterface continues with the inherited queues of the interface, if there are any. isLazy suits the many devices
+// of the segments: it leaves the offloads off until the first write, and continues with the interface of a process that has crashed.
 func createInterface(name string, mtu, queueCount int, isLazy bool, inherited []int) (*tunInterface, error) {
 	created := new(tunInterface)
 	err := created.adoptQueues(inherited)
-	if len(inherited) == 0 {
+	if len(inherited) == 0 && isLazy {
+		err = created.addQueue(name, 0)
+	} else if len(inherited) == 0 {
 		err = created.addQueue(name, unix.IFF_TUN_EXCL)
 	}
 	switch {
@@ -145,7 +156,9 @@ func createInterface(name string, mtu, queueCount int, isLazy bool, inherited []
 	case err != nil:
 		return nil, fmt.Errorf("create TUN device %q: %w", name, err)
 	}
-	if err = created.openFiles(name, queueCount); err == nil && !isLazy {
+	if isLazy && queueCount == 1 && len(created.queues) == 1 {
+		err = created.shareQueue()
+	} else if err = created.openFiles(name, queueCount); err == nil && !isLazy {
 		err = created.outputs[0].openDevice()
 	}
 	if err != nil {
@@ -158,6 +171,9 @@ func createInterface(name string, mtu, queueCount int, isLazy bool, inherited []
 	}
 	if err == nil {
 		_, err = configureInterface(name, created.index, mtu)
+	}
+	if err == nil && isLazy {
+		err = created.setPersistence(true)
 	}
 	if err != nil {
 		return nil, errors.Join(err, created.Close())

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"errors"
+	"net"
 	"os"
 	"testing"
 
@@ -23,5 +24,31 @@ func TestFirstWriteToASegmentsDeviceMayBeAFrame(t *testing.T) {
 	}
 	if err := device.WriteFrame(frame); !errors.Is(err, os.ErrClosed) {
 		t.Errorf("after Close: error %v, expected %v", err, os.ErrClosed)
+	}
+}
+
+func TestSegmentsDeviceOutlastsACrashAndGrowsWhenBusy(t *testing.T) {
+	netnstest.EnterNamespace(t)
+	crashed, err := openDevice("pmseg1", DefaultMTU, true, nil)
+	if err != nil {
+		t.Skipf("this test requires /dev/net/tun: %v", err)
+	}
+	_ = crashed.current.Load().Close()
+	device, err := openDevice("pmseg1", DefaultMTU, true, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first := device.current.Load(); first.index != crashed.current.Load().index || len(first.queues) != 1 {
+		t.Errorf("interface %d with %d queues, expected the same interface with one", first.index, len(first.queues))
+	}
+	if device.growth.isPending.Swap(false) {
+		device.addQueues() // on this thread, which alone is in the namespace
+	}
+	if count := len(device.current.Load().queues); count != len(device.Queues()) {
+		t.Errorf("a busy device has %d of %d queues", count, len(device.Queues()))
+	}
+	_ = device.Close()
+	if _, err := net.InterfaceByName("pmseg1"); err == nil {
+		t.Error("the interface outlasts Close")
 	}
 }

@@ -98,6 +98,7 @@ func (s *DeviceSet) StopReading() {
 	defer s.mutex.Unlock()
 	for _, device := range append(slices.Collect(maps.Values(s.segments)), s.defaultDevice) {
 		device.isReadingStopped.Store(true)
+		device.stopReading()
 		for _, queue := range device.current.Load().queues {
 			_ = queue.file.SetReadDeadline(time.Unix(1, 0)) // It fails only for a closed file.
 		}

@@ -14,13 +14,17 @@ import (
 const recreateInterval = time.Second
 
 // TUNDevice is a Device that creates its network interface again if that is deleted.
-// The kernel removes the interface, with its routes, when the TUNDevice is closed or the process ends.
+// The kernel removes the interface, with its routes, when the TUNDevice is closed or the process ends. That of a segment outlasts a crash.
 type TUNDevice struct {
 	name             string
 	mtu              int
+	queueCount       int
+	growth           deviceGrowth
 	isLazy           bool // see createInterface
 	current          atomic.Pointer[tunInterface]
 	closed           chan struct{}
+	readingStopped   chan struct{} // ends the readers of the queues that do not exist yet
+	stopReading      func()
 	isReadingStopped atomic.Bool // see DeviceSet.StopReading
 
 	mutex       sync.Mutex // serializes replacing and closing current
@@ -39,18 +43,26 @@ func OpenDevice(name string, mtu int, inherited *InheritedQueues) (*TUNDevice, e
 }
 
 func openDevice(name string, mtu int, isLazy bool, inherited *InheritedQueues) (*TUNDevice, error) {
-	created, err := createInterface(name, mtu, min(runtime.GOMAXPROCS(0), maxQueueCount), isLazy, inherited.take(name))
+	queueCount, descriptors := min(runtime.GOMAXPROCS(0), maxQueueCount), inherited.take(name)
+	initialCount := queueCount
+	if isLazy && len(descriptors) <= 1 {
+		initialCount = 1
+	}
+	created, err := createInterface(name, mtu, initialCount, isLazy, descriptors)
 	if err != nil {
 		return nil, err
 	}
-	d := &TUNDevice{name: name, mtu: mtu, isLazy: isLazy, closed: make(chan struct{})}
+	d := &TUNDevice{name: name, mtu: mtu, isLazy: isLazy, queueCount: max(queueCount, len(created.queues)), closed: make(chan struct{})}
+	d.growth.finished, d.readingStopped = make(chan struct{}), make(chan struct{})
+	d.stopReading = sync.OnceFunc(func() { close(d.readingStopped) })
+	d.growth.isPending.Store(len(created.queues) < queueCount)
 	d.current.Store(created)
 	return d, nil
 }
 
 // Queues implements Device.
 func (d *TUNDevice) Queues() (queues []DeviceQueue) {
-	for index := range d.current.Load().queues {
+	for index := range d.queueCount {
 		queues = append(queues, tunQueue{device: d, index: index})
 	}
 	return queues
@@ -60,7 +72,16 @@ func (d *TUNDevice) Queues() (queues []DeviceQueue) {
 func (q tunQueue) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 	for {
 		current := q.device.current.Load()
+		if q.index >= len(current.queues) {
+			select {
+			case <-q.device.growth.finished:
+				continue
+			case <-q.device.readingStopped:
+				return 0, os.ErrClosed
+			}
+		}
 		if size, err := current.queues[q.index].ReadFrame(buffer, mayBlock); err == nil {
+			q.device.countCall()
 			return size, nil
 		} else if q.device.isReadingStopped.Load() {
 			return 0, err
@@ -105,11 +126,15 @@ func (d *TUNDevice) isClosed() bool {
 
 // Write implements Device.
 func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
+	d.countCall()
 	return d.current.Load().Write(buffers, offset)
 }
 
 // WriteFrame implements Device.
-func (d *TUNDevice) WriteFrame(frame []byte) error { return d.current.Load().WriteFrame(frame) }
+func (d *TUNDevice) WriteFrame(frame []byte) error {
+	d.countCall()
+	return d.current.Load().WriteFrame(frame)
+}
 
 // Repair undoes another program's changes to the interface: its name, namespace, MTU and administrative state.
 func (d *TUNDevice) Repair() error {
@@ -121,6 +146,7 @@ func (d *TUNDevice) Repair() error {
 	current := d.current.Load()
 	isPresent, err := configureInterface(d.name, current.index, d.mtu)
 	if !isPresent && err == nil {
+		_ = current.setPersistence(false)
 		_ = current.Close() // The next ReadFrame creates another.
 		return cmp.Or(d.recreateErr, fmt.Errorf("TUN device %q was deleted or renamed, and is being created again", d.name))
 	}
@@ -132,5 +158,7 @@ func (d *TUNDevice) Close() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	close(d.closed)
+	d.stopReading()
+	_ = d.current.Load().setPersistence(false) // It fails only if the interface has gone.
 	return d.current.Load().Close()
 }

@@ -2,26 +2,43 @@ package e2e
 
 import (
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // startManySegments gives the client and the server config.MaxSegmentCount segments, each with an interface and the addresses
 // of the default LAN. Only the last has hosts, which the result holds: the kernel tries its rules last.
+// The mesh also has 10,000 domains in 100 applications, each with a policy.
 func startManySegments(tb testing.TB) (m *testMesh, client, server segmentHost) {
 	var names []string
 	for index := range config.MaxSegmentCount {
 		names = append(names, fmt.Sprintf("s%03d", index+1))
 	}
-	m = newMesh(tb, meshOptions{editInventory: func(inventory *config.InventorySpec) {
+	var applications []policy.ApplicationSpec
+	var policies []policy.Spec
+	for index := range 100 {
+		spec := policy.ApplicationSpec{Name: fmt.Sprint("a", index), Resolvers: []policy.Resolver{policy.Resolver(netip.MustParsePrefix("10.0.3.0/24"))}}
+		for number := range 100 {
+			spec.Domains = append(spec.Domains, policy.Domain(fmt.Sprintf("*.d%d.%s.example", number, spec.Name)))
+		}
+		applications = append(applications, spec)
+		policies = append(policies, policy.Spec{Name: spec.Name, Match: &policy.MatchSpec{Applications: []string{spec.Name}}})
+	}
+	m = newMesh(tb, meshOptions{policies: policies, editInventory: func(inventory *config.InventorySpec) {
 		setCapacities(ampleCapacity)(inventory)
-		inventory.Segments = names
+		inventory.Segments, inventory.Applications = names, applications
 		for _, site := range []*config.SiteSpec{&inventory.Sites[clientSite-1], &inventory.Sites[serverSite-1]} {
 			site.Segments = map[string]config.SiteSegmentSpec{}
 			for _, name := range names {
@@ -46,74 +63,119 @@ func startManySegments(tb testing.TB) (m *testMesh, client, server segmentHost) 
 	return m, client, server
 }
 
-// readProcessStatus returns the CPU time and the resident memory of the site's gateway.
-func (s *testSite) readProcessStatus() (cpuSeconds, megabytes float64) {
-	process, err := procfs.NewProc(s.daemon.command.Process.Pid)
-	if err != nil {
-		s.gateway.tb.Fatal(err)
+// readCPUTime returns that of the site's gateway, in the scheduler's resolution.
+func (s *testSite) readCPUTime() (total time.Duration) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", s.daemon.command.Process.Pid))
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err == nil {
+			nanoseconds, _ := strconv.ParseInt(strings.Fields(string(content))[0], 10, 64)
+			total += time.Duration(nanoseconds)
+		}
 	}
-	status, err := process.Stat()
-	if err != nil {
-		s.gateway.tb.Fatal(err)
-	}
-	return status.CPUTime(), float64(status.ResidentMemory()) / 1e6
+	return total
 }
 
-// BenchmarkSegments alternates between a mesh without segments and one with the most, in its default and its last segment.
+// costMeter sends packets from a client's host to a server's.
+type costMeter struct {
+	mesh     *testMesh
+	client   *namespace
+	sender   net.Conn
+	receiver *net.UDPConn
+}
+
+func newCostMeter(m *testMesh, client, server *namespace, address string, port int) *costMeter {
+	meter := &costMeter{mesh: m, client: client, receiver: server.listenUDP(port)}
+	m.waitForPing(client, address)
+	client.runInside(func() (err error) {
+		meter.sender, err = net.Dial("udp", net.JoinHostPort(address, fmt.Sprint(port)))
+		return err
+	})
+	return meter
+}
+
+// measurePacket returns the CPU time in ns that one packet takes in both gateways' processes, and in its sender's system call.
+// The kernel of the first gateway forwards it within that call, and the kernel of the second within that gateway's write.
+func (c *costMeter) measurePacket() (gatewayTime, senderTime float64) {
+	const burstCount, burstSize = 8, 256
+	readThreadTime := func() float64 {
+		var value unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value)
+		return float64(value.Nano())
+	}
+	startTime, payload := c.mesh.client.readCPUTime()+c.mesh.server.readCPUTime(), make([]byte, 64)
+	c.client.runInside(func() error {
+		for range burstCount {
+			senderTime -= readThreadTime()
+			for range burstSize {
+				_, _ = c.sender.Write(payload)
+			}
+			senderTime += readThreadTime()
+			time.Sleep(2 * time.Millisecond)
+			_ = c.receiver.SetReadDeadline(time.Now().Add(transferTimeout))
+			for range burstSize {
+				if _, err := c.receiver.Read(payload); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	gatewayTime = float64(c.mesh.client.readCPUTime() + c.mesh.server.readCPUTime() - startTime)
+	return gatewayTime / burstCount / burstSize, senderTime / burstCount / burstSize
+}
+
+// BenchmarkSegments reports what the most segments and 10,000 domains add to the CPU time of a small packet, in percent of the time without them.
+// A shared machine's speed changes by more than that within seconds. So an iteration takes the variants within 0.1 s, and the result is
+// the median of the differences. "none" is a second flow without segments, and shows the method's error. Give it 300 iterations.
 func BenchmarkSegments(b *testing.B) {
 	plain := newMesh(b, meshOptions{editInventory: setCapacities(ampleCapacity)})
 	plain.startDaemons()
 	segmented, client, server := startManySegments(b)
+	for family, address := range segmented.server.listAddresses(2) {
+		port := bulkPort + 10*family
+		reference := newCostMeter(plain, plain.client.host, plain.server.host, address, port)
+		meters := map[string]*costMeter{
+			"none":    newCostMeter(plain, plain.client.host, plain.server.host, address, port+1),
+			"default": newCostMeter(segmented, segmented.client.host, segmented.server.host, address, port),
+			"last":    newCostMeter(segmented, client.namespace, server.namespace, address, port),
+		}
+		b.Run([]string{"IPv4", "IPv6"}[family], func(b *testing.B) {
+			samples := map[string][]float64{}
+			for b.Loop() {
+				gatewayTime, senderTime := reference.measurePacket()
+				samples["gateways-ns"], samples["sender-ns"] = append(samples["gateways-ns"], gatewayTime), append(samples["sender-ns"], senderTime)
+				for name, meter := range meters {
+					otherGatewayTime, otherSenderTime := meter.measurePacket()
+					samples[name+"-%"] = append(samples[name+"-%"], 100*((otherGatewayTime+otherSenderTime)/(gatewayTime+senderTime)-1))
+					samples[name+"-sender-ns"] = append(samples[name+"-sender-ns"], otherSenderTime-senderTime)
+				}
+			}
+			for unit, values := range samples {
+				b.ReportMetric(slices.Sorted(slices.Values(values))[len(values)/2], unit)
+			}
+		})
+	}
+	b.Logf("resident memory: %.0f MB, and %.0f MB with segments", plain.client.readMegabytes("VmRSS"), segmented.client.readMegabytes("VmRSS"))
+}
+
+// BenchmarkSegmentCrash measures the time from a kill until the last of the most segments forwards again, and every one has its routes.
+func BenchmarkSegmentCrash(b *testing.B) {
+	m, client, _ := startManySegments(b)
 	samples := map[string][]float64{}
 	for b.Loop() {
-		for _, variant := range []struct {
-			name           string
-			mesh           *testMesh
-			client, server *namespace
-		}{
-			{"none", plain, plain.client.host, plain.server.host},
-			{"default", segmented, segmented.client.host, segmented.server.host},
-			{"last", segmented, client.namespace, server.namespace},
-		} {
-			m := variant.mesh
-			runTransfer := func(flags string) (result transferResult, cpuSeconds float64) {
-				clientStart, _ := m.client.readProcessStatus()
-				serverStart, _ := m.server.readProcessStatus()
-				variant.server.startServer("listening on", "exec iperf3 --server --one-off --forceflush")
-				result = m.finishTransfer(variant.client.startScript("exec iperf3 --client %s --json --time 2 %s", serverIPv4, flags))
-				clientEnd, _ := m.client.readProcessStatus()
-				serverEnd, _ := m.server.readProcessStatus()
-				return result, clientEnd - clientStart + serverEnd - serverStart
-			}
-			addSample := func(unit string, value float64) {
-				samples[variant.name+"-"+unit] = append(samples[variant.name+"-"+unit], value)
-			}
-			stream, cpuSeconds := runTransfer("")
-			addSample("Gbit/s", stream.BitRate/1e9)
-			addSample("cpu-s/GB", cpuSeconds/float64(stream.ByteCount)*1e9)
-			const datagramSize = 64
-			datagrams, cpuSeconds := runTransfer(fmt.Sprint("--udp --bitrate 0 --length ", datagramSize))
-			addSample("kpps", datagrams.BitRate/8/datagramSize/1e3)
-			addSample("cpu-µs/packet", cpuSeconds/float64(datagrams.ByteCount/datagramSize)*1e6)
-		}
+		m.client.waitUntilIdle()
+		startTime := time.Now()
+		_ = m.client.daemon.stopWithSignal(os.Kill)
+		samples["exit-s"] = append(samples["exit-s"], time.Since(startTime).Seconds())
+		m.startDaemon(m.client)
+		waitUntil(b, "every segment", func() bool {
+			routes := m.client.gateway.runScript("ip route show table all")
+			return strings.Count(routes, "default dev pmseg") == 2*config.MaxSegmentCount &&
+				strings.Count(m.client.gateway.runScript("ip -oneline link | grep pmseg"), "LOWER_UP") == config.MaxSegmentCount &&
+				client.tryScript("ping -n -c 1 -W 0.05 %s", serverIPv4)
+		})
+		samples["recovery-s"] = append(samples["recovery-s"], time.Since(startTime).Seconds())
 	}
-	for name, m := range map[string]*testMesh{"none": plain, "last": segmented} {
-		_, megabytes := m.client.readProcessStatus()
-		samples[name+"-MB"] = []float64{megabytes}
-	}
-	startTime := time.Now()
-	segmented.submitEdit(segmented.client, "site set site-6 segments.s001.prefixes=10.0.6.0/24,fd00:6::/64,10.9.0.0/24")
-	waitUntil(b, "the edit", func() bool {
-		return strings.Contains(segmented.runCommand(segmented.client, "site get site-6"), "10.9.0.0/24")
-	})
-	samples["edit-s"] = []float64{time.Since(startTime).Seconds()}
-	startTime = time.Now()
-	segmented.restartSite(segmented.client, os.Kill)
-	waitUntil(b, "every segment's device", func() bool {
-		return strings.Count(segmented.client.gateway.runScript("ip route show table all"), "default dev pmseg") == 2*config.MaxSegmentCount
-	})
-	segmented.waitForPing(client.namespace, serverIPv4)
-	samples["restart-s"] = []float64{time.Since(startTime).Seconds()}
 	for unit, values := range samples {
 		reportMedian(b, values, unit)
 	}
