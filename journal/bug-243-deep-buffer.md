@@ -1,6 +1,6 @@
 # A queue that fills between two packets overrides the dwell time
 
-**Open only for a gap that lasts until the deadline.** With [one deadline](one-failure-deadline.md), a flow with a second path waits as long as any other, unless a dense stream has stopped for 1.1 s. The rest of this file describes the earlier design.
+**Open only for a gap that lasts until the deadline.** With [one deadline](one-failure-deadline.md), a flow with a second path waits as long as any other, and [neither waits](second-failures.md) once a dense stream has stopped for 1.1 s. The rest of this file describes the earlier design.
 
 A developer (a model) found it. It is the remainder of [bug 74](bug-74-false-path-failures.md).
 

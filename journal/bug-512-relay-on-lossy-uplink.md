@@ -1,4 +1,4 @@
-# Bug 512: new flows take a relay over the same lossy uplink (open, no time)
+# Bug 512: new flows take a relay over the same lossy uplink
 
 **Found by** a tester (a model), on real processes. The second release has it too.
 
@@ -10,7 +10,15 @@
 Those are the smaller part. In virtual time, 24 runs opened 200 flows each over one uplink with 2% loss, with and without a loss limit and with up to 150 ms of added delay. Of about 1,260 placements on a relay,
 9% rested on fewer than six samples and 3% on a tunnel under test. In the others, the relayed path had more samples, typically 10 to 60, and had lost fewer packets by chance.
 
-**Not tried.** So demanding six samples and waiting for the tunnel's timeout would not be enough. A relayed path would have to show that it lacks the tunnel's loss, as it must for existing flows.
-That keeps new flows on a tunnel through a lossy core for longer, which needs a comparison with the suite.
+**Fix.** For a new flow, a relayed path ranks behind a tunnel on one of its uplinks that is no slower, unless the loss is blamed on transit, or the relayed path has escaped three losses that the lower bound of the tunnel's predicts.
+A flow also waits up to 700 ms for the test of a suspect tunnel before it takes a relay.
 
-**Test.** `TestNewFlowIsExpectedToTakeARelayOverTheSameLossyUplink` is the expected failure of the first two causes.
+| Of 200 new flows over one uplink with 2% loss, in virtual time | With a loss limit | Without |
+|---|--:|--:|
+| Before | 89 | 58 |
+| Predicting from the tunnel's mean loss | 44 | 2 |
+| From its lower bound | 3 | 2 |
+
+The feared cost on a lossy core did not show. Five families of loss, with 40 gateways and four seeds, had 1.01 times the avoidable time, and four of them exactly the same.
+
+**Tests.** `TestNewFlowsAvoidRelaysOverTheOnlyLossyUplink` and `TestNewFlowTakesARelayOnlyIfItAvoidsTheTunnelsFault`.

@@ -11,12 +11,12 @@ Existing flows still do, because a failover has no time for another round trip, 
 
 **A regression.** The first fix doubted every echo that was held for over 20 ms. A restarted hub holds all for longer, so first flows passed over its default path (suite family `dark-datacenter`, seed 6).
 The limit is now three ticks, and none applies to a peer that is late or has just restarted. `TestReplyOfABusyPeerConfirmsARecovery` covers that.
-So a change of direction within about 150 ms of the last probe that got through, or at such a peer, still makes the path ready until its next test.
+A path with a round trip under 300 ms has time for another one, so it now always needs it. A change of direction within about 150 ms
+of the last probe on a slower path, or at such a peer, still makes the path ready until its next test. That keeps P3's construction, because a round trip has completed.
 
 **Cost.** The first flows after such a recovery can wait one more round trip.
 
-**Tests.** `TestNoFlowStartsOnALineWhoseFailureChangesDirection` failed without the fix. `TestWaitingFlowStartsSoonAfterAnInboundFailureEnds` is the control.
-`TestFlowIsExpectedToStartOnALineWhoseFailureChangesDirectionAtOnce` is the expected failure of the remainder, which is open.
+**Tests.** `TestNoFlowStartsOnALineWhoseFailureChangesDirection` failed without the fix. `TestWaitingFlowStartsSoonAfterAnInboundFailureEnds` is the control. The first includes a change of direction within 10 ms.
 
 **Seen once afterwards,** by a tester (a model) on real processes at cda483a, in 341,540 checks: one such failure moved a call onto the dead line after 2.8 s, and two failovers ended after 3.06 and 3.07 s.
-Their only alternative had a round trip of over 400 ms. None was reproduced, and the expected failure covers only new flows.
+Their only alternative had a round trip of over 400 ms. None was reproduced.

@@ -10,4 +10,7 @@ That starts its dwell time, so that leaving the new path needs a verdict (P5).
 
 **Why it stays.** A test of the target before each move costs every failover a round trip.
 
+The target may as well die just after that test, and each failure is left within the limit of `failover`. A standby covers the wait where a direct tunnel may carry one,
+and under a dense stream the verdict now takes 1.25 s ([second failures](second-failures.md)).
+
 **Test.** `TestTargetThatDiesRightAfterAFailoverIsLeftInTime` is the expected failure.

@@ -7,6 +7,10 @@ In 4 of 42 runs all eight moved to the other line with the reason `path_failed`.
 The requests to every peer time out, so the uplink looks silent. Flows leave a lightly loaded silent uplink at `down`, and by its stated capacity this one is lightly loaded.
 P5 allows such a move outside the dwell time. But the transfers move together instead of spreading, and for a fault that they caused.
 
-**Not tried.** Arriving acknowledgements cannot tell this from a failure of the outbound direction alone. The sender's own rate could: it had just risen steeply.
+**Fix.** Arriving acknowledgements cannot tell this from a failure of the outbound direction alone, but the path's own rate can. A reading with four times the recent
+packet rate and at least 20 packets is a sign of a queue, as a stream that resumes after a miss already was. For 2 s, and only while data still arrives, flows that are not critical then wait for that queue.
 
-**Test.** `TestSuddenlyFullUploadBufferMovesNoFlow` is the expected failure. The test with real packets skips its assertion on spreading in the runs in which this bug occurs.
+**Cost.** A failure of the outbound direction alone within 2 s of such a surge gets no standby, and is left after 2.4 s. A failure of both directions is left as soon as before.
+
+**Tests.** `TestSuddenlyFullUploadBufferMovesNoFlow` now has the data of the uploads; without it, the overflow is an outage of 400 ms. `TestFailureAtTheStartOfAnUploadIsLeftInTime` bounds the cost.
+The test with real packets asserts the spreading again, and that no transfer failed over.

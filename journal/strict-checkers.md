@@ -124,3 +124,16 @@ Wrong guesses, each found by a false violation:
 - **Every change to the default path needs 10 s of silence.** Only an unchecked one does. P4 does not forbid one that has answered.
 - **A preferred default path counts up to a round trip of 2.5 s** (seed 2024). Then every dead one would delay a new flow by 2.5 s, and P3 lets it wait one round trip.
 - **A NAT that passed a packet 10 s ago is open** (seeds 47, 2075, 2076). It is, but a sender that has restarted no longer knows where.
+
+## Allowances that path groups and standbys had added
+
+| Allowance | Now |
+|---|---|
+| A placement after a reboot counted as a restoration if it had the peer's paths | The gateway reports which it was. A placement is a decision under P2 to P4 |
+| Any reopened tuple could take an unchecked default path | Only a placement |
+| A reopened tuple could wait 3 s plus the failover delay | The longer of the two. That exposed random seed 1000451 |
+| A binding counts for one round trip after its site stops | Stays, because the answer may be in flight. It now covers only reported restorations |
+| A move that never reached the peer is undone by a reboot; a flow that nobody holds is new | Both are in P5. The first now covers a change of site too (seed 1000531) |
+| Two NAT rebinds restored the port, so the history could not date the gap, and `failover` assumed none | The history compares addresses, which differ after each rebind, so the gap is exact |
+| A standby was down after 5% loss or 100 ms of added delay at any time since it was chosen | Under 50% delivery or a rise of 100 ms, in the last 10 s |
+| Any overloaded link suspended the 1 s of `routes` | Only a link between the two sites and the relays |

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// maxQuietSpreadTime applies if, for maxSpreadTime, no link between the two sites and the relays has been overloaded, and the only faults have been lasting kills.
+	// maxQuietSpreadTime applies if, for maxSpreadTime, no link between the two sites and the relays has been overloaded,
+	// and the only faults have been lasting kills.
 	maxQuietSpreadTime = time.Second
 	// maxSpreadTime applies while a path with a delivery of minSpreadDelivery and a round trip of maxSpreadRoundTrip joins the two sites.
 	maxSpreadTime      = 15 * time.Second

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -32,6 +34,22 @@ func TestRebootKeepsATupleAtASiteThatIsSilentForLessThanALongFailoverDelay(t *te
 	current.IsPaused = false
 	f.RunFor(2 * time.Second)
 	knownbug.ExpectFailure(t, 78, f.checkSite(id, current.Site.ID))
+}
+
+func TestSiteThatFailsJustAfterARebootKeepsItsTupleForTheFailoverDelay(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	current := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
+	addDelay := func(bool) (time.Duration, bool) { return 100 * time.Millisecond, false }
+	current.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay, addDelay, addDelay}
+	f.owner.Reboot(t)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(100 * time.Millisecond)
+	current.IsPaused = true
+	f.RunFor(config.DefaultFailoverDelay - 100*time.Millisecond)
+	current.IsPaused = false
+	f.RunFor(2 * time.Second)
+	knownbug.ExpectFailure(t, 920, f.checkSite(id, current.Site.ID))
 }
 
 type replaceableStorage struct{ *store.Memory }
