@@ -49,3 +49,7 @@ func (g *Gateway) advanceRoutes(now mesh.Time) {
 func (d *dispatcher) ProbePeer(now, endTime mesh.Time, site mesh.SiteID) {
 	d.shards.SelectWatchedPath(now, endTime, site)
 }
+
+func (d *dispatcher) CountArrivedFragments(site mesh.SiteID) int {
+	return (*Gateway)(d).Transport().CountArrivedFragments(site)
+}

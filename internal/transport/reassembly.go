@@ -155,3 +155,13 @@ func (t *Transport) removeReassemblies(p *peer, matches func(*reassembly) bool) 
 		return true
 	})
 }
+
+// CountArrivedFragments returns how far the incomplete messages from site have arrived. It is 0 only if there are none.
+func (t *Transport) CountArrivedFragments(site mesh.SiteID) (count int) {
+	if p := t.peers.Get(site); p != nil && p.transfers != nil {
+		for _, r := range p.transfers.inbound {
+			count += max(r.contiguousCount, 1)
+		}
+	}
+	return count
+}

@@ -170,3 +170,9 @@ func (t *Transport) AdoptSessions(now mesh.Time, sessions []transport.ExportedSe
 		}
 	}
 }
+
+// CountArrivedFragments calls transport.Transport.CountArrivedFragments.
+func (t *Transport) CountArrivedFragments(site mesh.SiteID) (count int) {
+	t.getSet().readShard(site, func(shard *Shard) { count = shard.transport.CountArrivedFragments(site) })
+	return count
+}

@@ -36,6 +36,7 @@ type Network interface {
 	ProbePeer(now, endTime mesh.Time, site mesh.SiteID)
 	AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.SiteID
 	GetMaxFeatureLevel(site mesh.SiteID) config.FeatureLevel
+	CountArrivedFragments(site mesh.SiteID) int
 }
 
 // Options configures a Speaker.

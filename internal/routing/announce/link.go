@@ -32,6 +32,8 @@ const (
 	maxReorderTime = 30 * time.Second
 	// stallTimeout covers several retransmissions.
 	stallTimeout = 2 * time.Second
+	// minProgressFragmentCount in a stallTimeout is about 20 kbit/s.
+	minProgressFragmentCount = 4
 	// timerResolution lets the deadlines of a relay's links share wake-ups.
 	timerResolution = mesh.Time(10 * time.Millisecond)
 )
@@ -71,6 +73,7 @@ type link struct {
 	hello retryTimer
 	// waitTime is when the oldest hello or update since the neighbor's last answer left, or 0.
 	waitTime mesh.Time
+	download download
 
 	ackedCursor             uint64
 	ackedSerial, sentSerial uint64
@@ -97,6 +100,27 @@ func (t retryTimer) getDeadline() mesh.Time {
 // isStalled reports whether the neighbor leaves messages unanswered, as one behind an overloaded trunk does although some probes pass.
 func (l *link) isStalled(now mesh.Time) bool {
 	return l.waitTime != 0 && now.Sub(l.waitTime) >= stallTimeout
+}
+
+// download is the progress of the neighbor's long messages. It is the zero value while none is incomplete.
+type download struct {
+	progressTime  mesh.Time
+	fragmentCount int // that had arrived at progressTime
+}
+
+// isDownloadStalled reports whether a long message of the neighbor hardly arrives, as behind a lossy trunk that another neighbor may avoid.
+// A long transfer on a slow line keeps making progress, and a second neighbor would only halve its rate.
+func (s *Speaker) isDownloadStalled(now mesh.Time, l *link) bool {
+	d, count := &l.download, s.options.Network.CountArrivedFragments(l.site)
+	if count == 0 {
+		*d = download{}
+		return false
+	}
+	if d.progressTime == 0 || count >= d.fragmentCount+minProgressFragmentCount {
+		d.progressTime, d.fragmentCount = now, count
+	}
+	d.fragmentCount = min(d.fragmentCount, count) // A message has ended.
+	return now.Sub(d.progressTime) >= stallTimeout
 }
 
 func (s *Speaker) addLink(site mesh.SiteID) *link {

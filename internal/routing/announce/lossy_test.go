@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // maxProbeSize separates the probes from an update with 70 routes.
@@ -23,15 +24,28 @@ func (s lossySender) SendDatagram(datagram mesh.Datagram) {
 	}
 }
 
+// newLossyFixture gives each relay a lossySender.
+func newLossyFixture(t *testing.T, isLossy *bool) *fixture {
+	return newFixture(t, newInventory(8), func(options *gateway.Options) {
+		if options.Site == 1 || options.Site == 2 {
+			options.Sender = lossySender{options.Sender, isLossy}
+		}
+	})
+}
+
+// Only the short last fragment of each update arrives.
+func TestBranchGetsRoutesElsewhereIfItsRelaysDoNotDeliverThem(t *testing.T) {
+	t.Parallel()
+	f := newLossyFixture(t, new(true))
+	f.announce(firstBranch, newRoutes(0, 2*wire.FragmentSize/5))
+	f.waitForConvergence(15 * time.Second)
+}
+
 // The relays' probes arrive throughout, so a branch sees no outage and sends no hello.
 func TestUpdateArrivesSoonAfterALongLossOfUpdates(t *testing.T) {
 	t.Parallel()
 	isLossy := false
-	f := newFixture(t, newInventory(8), func(options *gateway.Options) {
-		if options.Site == 1 || options.Site == 2 {
-			options.Sender = lossySender{options.Sender, &isLossy}
-		}
-	})
+	f := newLossyFixture(t, &isLossy)
 	f.announce(firstBranch, newRoutes(0, 1))
 	f.waitForConvergence(time.Second)
 	for round := range 3 { // The losses end in different phases of a backoff.

@@ -109,6 +109,7 @@ func (*levelNetwork) SelectControlPath(_ mesh.Time, site mesh.SiteID, _ int) (me
 
 func (*levelNetwork) ProbePeer(_, _ mesh.Time, _ mesh.SiteID)                        {}
 func (*levelNetwork) AppendLivePeers(_ mesh.Time, sites []mesh.SiteID) []mesh.SiteID { return sites }
+func (*levelNetwork) CountArrivedFragments(mesh.SiteID) int                          { return 0 }
 func (n *levelNetwork) GetMaxFeatureLevel(mesh.SiteID) config.FeatureLevel           { return n.level }
 
 func TestPeersOfEarlierReleaseGetNoMessage(t *testing.T) {

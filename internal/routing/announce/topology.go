@@ -199,5 +199,5 @@ func (s *Speaker) holdLink(now mesh.Time, site mesh.SiteID, hold linkHold) bool 
 		s.scheduleHello(now, l)
 	}
 	l.localHold, l.isReachable, s.topology.heldSites = hold, isReachable, append(s.topology.heldSites, site)
-	return isReachable && !l.isStalled(now)
+	return isReachable && !l.isStalled(now) && !s.isDownloadStalled(now, l)
 }
