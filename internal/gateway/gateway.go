@@ -194,7 +194,7 @@ func (g *Gateway) startFlows(now mesh.Time, random rand.Source, options *Options
 	g.adapter = legacy.NewAdapter(legacy.Options{Site: options.Site, Seed: options.Seed, Transport: g.transport, Router: g.shards})
 	flowOptions := flow.Options{
 		Site: options.Site, GetRoutes: g.routes.Table, Random: random, Selector: (*lockingSelector)(g), Sender: g.adapter,
-		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnPathUse: g.shards.RecordPathUse,
+		Memory: options.GroupMemory, HasLostState: options.HasLostState, OnPathUse: g.shards.RecordPathUse, OnInboundFlow: g.speaker.RecordInboundFlow,
 		MaxFlows: options.MaxFlows, HasSession: func(site mesh.SiteID) bool { return g.transport.GetWireVersion(site) != 0 },
 	}
 	if flowOptions.Memory == nil {

@@ -76,6 +76,7 @@ type Speaker struct {
 	topology topology
 	copies   [2]storedCopy
 	notices  noticeLimiter
+	users    routeUsers
 	counters Counters
 
 	links        []*link
@@ -124,7 +125,7 @@ func (s *Speaker) SetConfig(now mesh.Time, next *config.Config) {
 	if s.config = next; next.SharesInventory(previous) {
 		return
 	}
-	hasNewSigner, hasDropped := false, false
+	hasNewSigner := false
 	keepsSigner := func(id rib.Origin) bool {
 		return mayAnnounce(previous, id) && mayAnnounce(next, id) && previous.Site(id.Site).PublicKey == next.Site(id.Site).PublicKey
 	}
@@ -136,14 +137,7 @@ func (s *Speaker) SetConfig(now mesh.Time, next *config.Config) {
 			})
 		}
 	}
-	for entry := range s.database.iterateChangesSince(0) {
-		if !keepsSigner(entry.origin) {
-			s.database.delete(entry)
-			s.options.RIB.SetAnnouncement(entry.origin, "")
-			s.markCopiesModified()
-			hasDropped = true
-		}
-	}
+	hasDropped := s.dropAnnouncements(func(id rib.Origin) bool { return !keepsSigner(id) })
 	if s.hasGaps = s.hasGaps || hasDropped; s.hasGaps && hasNewSigner {
 		for _, l := range s.links {
 			s.restartLink(now, l)
@@ -156,8 +150,22 @@ func (s *Speaker) SetConfig(now mesh.Time, next *config.Config) {
 	s.isEnabled, s.topology.nextReviewTime, s.origin.deadline = hasAnnouncingSite(next), now, now
 }
 
+// dropAnnouncements deletes those that isDropped selects, and reports whether there were any.
+func (s *Speaker) dropAnnouncements(isDropped func(rib.Origin) bool) (hasDropped bool) {
+	for entry := range s.database.iterateChangesSince(0) {
+		if isDropped(entry.origin) {
+			s.database.delete(entry)
+			s.options.RIB.SetAnnouncement(entry.origin, "")
+			s.markCopiesModified()
+			hasDropped = true
+		}
+	}
+	return hasDropped
+}
+
 // Advance does the work that is due, and commits all changes to the RIB. Besides at NextDeadline, it must be called at every tick.
 func (s *Speaker) Advance(now mesh.Time) {
+	s.users.expireUsers(now)
 	s.advanceOrigin(now)
 	s.options.RIB.Commit()
 	if s.isEnabled || len(s.links) > 0 {

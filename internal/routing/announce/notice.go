@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"iter"
 	"net/netip"
 	"time"
 
@@ -45,12 +46,17 @@ func (l *noticeLimiter) admitNotice(now mesh.Time, key noticeKey) bool {
 // HandleStrayPacket takes the destination of a packet from peer that the data plane has dropped, because
 // the local site does not have that address in segment. If the site has lately withdrawn it, peer gets a notice.
 func (s *Speaker) HandleStrayPacket(now mesh.Time, peer mesh.SiteID, segment mesh.SegmentID, destination netip.Addr) {
+	s.sendNotice(now, peer, segment, s.origin.damper.iterateWithdrawals(segment, destination.Unmap()))
+}
+
+// sendNotice tells peer which of routes, all in segment, the local site has withdrawn.
+func (s *Speaker) sendNotice(now mesh.Time, peer mesh.SiteID, segment mesh.SegmentID, routes iter.Seq[rib.Route]) {
 	entry, local := s.database.entries[rib.Origin{Site: s.options.Site, Segment: segment}], s.origin.segments[segment]
 	if entry == nil || local == nil {
 		return
 	}
 	var prefixes []netip.Prefix
-	for route := range s.origin.damper.iterateWithdrawals(segment, destination.Unmap()) {
+	for route := range routes {
 		if s.notices.admitNotice(now, noticeKey{peer, route}) {
 			prefixes = append(prefixes, route.Prefix)
 		}

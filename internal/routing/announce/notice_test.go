@@ -22,11 +22,15 @@ func newBusyFixture(t *testing.T) *fixture {
 	f.getNode(7).Shards().SelectWatchedPath(f.Now, f.Now.Add(time.Hour), 6)
 	f.announce(6, newRoutes(0, 20))
 	f.RunFor(5 * time.Second)
+	f.spendSigningBurst()
+	return f
+}
+
+func (f *fixture) spendSigningBurst() {
 	for endIndex := 13; endIndex >= 10; endIndex-- {
 		f.announce(6, newRoutes(0, endIndex))
 		f.waitForConvergence(spreadTimeout)
 	}
-	return f
 }
 
 // withdrawFirstRoute requires that only site 7, which sends to it, learns that ahead of the batch.
@@ -64,5 +68,22 @@ func TestNoticeEndsWhenItsRouteReturnsUnsigned(t *testing.T) {
 			f.announce(6, newRoutes(0, 10))
 			f.waitForConvergence(2 * time.Second)
 		})
+	}
+}
+
+func TestPeerWithAFlowAPIFlowLearnsAWithdrawalAheadOfItsBatch(t *testing.T) {
+	t.Parallel()
+	for _, flowAge := range []time.Duration{0, 130 * time.Second} {
+		f := newFixture(t, newInventory(8))
+		f.announce(6, newRoutes(0, 20))
+		f.waitForConvergence(spreadTimeout)
+		f.openFlow(f.getNode(7), 1000)
+		f.RunFor(flowAge)
+		f.spendSigningBurst()
+		f.announce(6, newRoutes(1, 10))
+		f.waitForConvergence(3*gatewaytest.StepDuration, f.getNode(7))
+		if listSites(f.getNode(8), 0) == nil {
+			t.Error("site 8 has the withdrawal, expected that it waits for the batch")
+		}
 	}
 }

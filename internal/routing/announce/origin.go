@@ -60,11 +60,13 @@ func (s *Speaker) SetLocalRoutes(now mesh.Time, segment mesh.SegmentID, routes r
 			o.damper.recordWithdrawal(now, rib.Route{Prefix: prefix, Segment: segment})
 		}
 	}
+	previous := local.routes
 	local.routes, o.deadline = routes, now
 	// The local table does not wait for the signature, so that the data plane finds the packets that still arrive.
 	if entry := s.database.entries[id]; entry != nil && now < o.pacer.allowedTime {
 		entry.withdrawn, entry.withdrawalSequence = entry.routes.Subtract(routes), entry.sequence+1
 		s.updateRIB(entry)
+		s.notifyUsers(now, segment, previous.Subtract(routes))
 	}
 }
 

@@ -267,6 +267,23 @@ func TestFlappingRouteIsDamped(t *testing.T) {
 }
 
 // A flow keeps its site while sites join its prefix or other prefixes change, and can fail over to one that joined.
+// openFlow returns a settled flow of the Flow API to the prefix with index 0.
+func (f *fixture) openFlow(source *gatewaytest.Node, port uint16) *flow.Flow {
+	table, address := source.RouteTable(), newPrefix(0).Addr()
+	destination, _ := table.LookupDestination(address)
+	info, err := source.Flows().Open(f.Now, flow.Request{
+		Destination: destination, Policy: table.Policies.Default(), Lease: flow.Lease{Duration: time.Hour}, FollowsRoute: true,
+		Tuple: policy.FiveTuple{
+			Protocol: policy.ProtocolTCP, Source: netip.AddrPortFrom(source.Site.Prefixes[0].Addr(), port), Destination: netip.AddrPortFrom(address, 443),
+		},
+	})
+	if err != nil {
+		f.tb.Fatal(err)
+	}
+	f.RunFor(3 * time.Second)
+	return source.Flows().Find(info.ID)
+}
+
 func TestFlowFollowsSitesOfItsPrefix(t *testing.T) {
 	inventory := newInventory(9)
 	inventory.Sites[6].RoutePreference = 100
@@ -274,21 +291,7 @@ func TestFlowFollowsSitesOfItsPrefix(t *testing.T) {
 	f.announce(6, newRoutes(0, 2))
 	f.waitForConvergence(spreadTimeout)
 	source := f.getNode(9)
-	openFlow := func(port uint16) *flow.Flow {
-		table, address := source.RouteTable(), newPrefix(0).Addr()
-		destination, _ := table.LookupDestination(address)
-		info, err := source.Flows().Open(f.Now, flow.Request{
-			Destination: destination, Policy: table.Policies.Default(), Lease: flow.Lease{Duration: time.Hour}, FollowsRoute: true,
-			Tuple: policy.FiveTuple{
-				Protocol: policy.ProtocolTCP, Source: netip.AddrPortFrom(source.Site.Prefixes[0].Addr(), port), Destination: netip.AddrPortFrom(address, 443),
-			},
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		f.RunFor(3 * time.Second)
-		return source.Flows().Find(info.ID)
-	}
+	openFlow := func(port uint16) *flow.Flow { return f.openFlow(source, port) }
 	expectSite := func(owned *flow.Flow, expected mesh.SiteID, description string) {
 		t.Helper()
 		if site := owned.Info().Decision.Path.Site; site != expected {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 // The first segment of a mesh has this ID.
@@ -46,4 +47,26 @@ func TestSiteGetsOnlyTheRoutesOfItsSegments(t *testing.T) {
 		f.expectGuestRoute(8, index, false)
 	}
 	f.expectGuestRoute(8, 10, true)
+}
+
+// A site that still had the routes would get only their summary.
+func TestSiteForgetsTheRoutesOfASegmentThatItLacks(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	const addition, routeCount = "update site site-7 segments.guest.prefixes=10.0.7.0/24", 1000
+	f := newFixture(t, newInventory(7))
+	f.applyEdit("create segment guest; update site site-6 segments.guest.permitted_prefixes=100.0.0.0/8;" + addition)
+	f.getNode(6).Speaker().SetLocalRoutes(f.Now, guestSegment, newRoutes(0, routeCount))
+	for _, absence := range []time.Duration{time.Second, 11 * time.Minute} {
+		f.RunFor(2 * time.Second)
+		f.applyEdit("update site site-7 !segments.guest")
+		f.RunFor(absence)
+		byteCount := f.getNode(7).Speaker().Counters().ReceivedBytes
+		f.applyEdit(addition)
+		f.expectGuestRoute(7, 0, true)
+		size := f.getNode(7).Speaker().Counters().ReceivedBytes - byteCount
+		if hadForgotten := size > routeCount; hadForgotten != (absence > time.Minute) {
+			t.Errorf("after %v without the segment, the site received %d bytes", absence, size)
+		}
+	}
 }

@@ -24,6 +24,8 @@ const (
 	fallbackDelay = 2 * time.Second
 	// fallbackTimeout is the time in which a drawn site must answer. It covers a handshake and a hole punch.
 	fallbackTimeout = 2500 * time.Millisecond
+	// segmentRetention is how long a gateway keeps the routes that it only passed on. While relays are down, it is drawn again and again.
+	segmentRetention = 10 * time.Minute
 )
 
 // The indexes of topology.fallbacks.
@@ -43,6 +45,7 @@ type topology struct {
 	fallbacks      [fallbackCount]fallback
 	heldSites      []mesh.SiteID    // those with a localHold
 	segments       []mesh.SegmentID // those whose announcements the gateway asks for
+	pruneTime      mesh.Time        // when those of the other segments are dropped
 }
 
 type fallback struct {
@@ -81,10 +84,13 @@ func (s *Speaker) selectSegments(now mesh.Time) {
 		site = 0
 	}
 	if segments := rib.ListSegments(s.config, site); !slices.Equal(segments, s.topology.segments) {
-		s.topology.segments = segments
+		s.topology.segments, s.topology.pruneTime = segments, now.Add(segmentRetention)
 		for _, l := range s.links {
 			s.restartLink(now, l)
 		}
+	} else if now >= s.topology.pruneTime {
+		s.topology.pruneTime = mesh.Never
+		s.dropAnnouncements(func(id rib.Origin) bool { return !slices.Contains(segments, id.Segment) })
 	}
 }
 

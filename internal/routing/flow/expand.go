@@ -139,6 +139,7 @@ func (t *Table) handleJoin(now mesh.Time, group *Group, member *pathgroup.Member
 		t.slots.addFlow(flow)
 	}
 	if !group.IsOwned {
+		t.reportInboundFlow(flow)
 		t.emitEvent(now, flow, Event{Kind: EventBound}, 0)
 		t.checkOwnership(now, flow)
 	}

@@ -78,11 +78,18 @@ func (f *Flow) isAwaitedByClient() bool {
 
 func toSecond(reading mesh.Time) uint32 { return uint32(reading / mesh.Time(time.Second)) }
 
+func (t *Table) reportInboundFlow(flow *Flow) {
+	if t.options.OnInboundFlow != nil && !flow.tuple.IsZero() {
+		t.options.OnInboundFlow(flow.group.Site(), (*mesh.ConnectionKey)(&flow.tuple))
+	}
+}
+
 // sweepFlows expires the owned flows whose lease has ended, and splits off those that no longer fit their group.
 func (t *Table) sweepFlows(now mesh.Time) {
 	leases, currentSecond := &t.leases, toSecond(now)
 	leases.sweepCursor = t.slots.scanFlows(leases.sweepCursor, func(flow *Flow) bool {
 		if flow.isRemoteInitiator {
+			t.reportInboundFlow(flow)
 			return true
 		}
 		if flow.client != 0 && !leases.clients[flow.client] {

@@ -61,6 +61,8 @@ type Options struct {
 	OnEvent func(Event)
 	// OnPathUse reports that paths may have gained flows.
 	OnPathUse func(now mesh.Time, paths *mesh.PathSet)
+	// OnInboundFlow is optional. It gets each inbound flow of the Flow API with a tuple, at its start and about once a second.
+	OnInboundFlow func(owner mesh.SiteID, key *mesh.ConnectionKey)
 	// MaxFlows limits the owned flows and, separately, the inbound ones. 0 selects DefaultMaxFlows.
 	MaxFlows int
 }
