@@ -1,10 +1,12 @@
 package runner
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/hosts"
 	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
@@ -38,4 +40,41 @@ func TestFlowLoadReachesTheEmulatorAndTheStatus(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestLinkStatesSurviveReorderingAndGaps(t *testing.T) {
+	s := underlaytest.NewScenario(t, 1)
+	group, err := hosts.NewGroup(t.Context(), hosts.Options{Hosts: make([]hosts.Host, 2), Index: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{scenario: s, group: group}
+	sockets, err := emulator.Listen(emulator.Ports{}, emulator.Sharding{ShardCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sockets.Close()
+	c.emulator = emulator.New(emulator.Options{Topology: s.Topology, Sockets: sockets, NewRandom: func(int) *rand.Rand { return nil }})
+	links := newLinkFeedback(c)
+	for _, step := range []struct {
+		header       stateHeader
+		expectedLoss float64
+		hasGap       bool
+	}{
+		{stateHeader{PreviousTime: 0, Time: 1}, 0.1, false},
+		{stateHeader{PreviousTime: 3, Time: 4}, 0.4, true},
+		{stateHeader{PreviousTime: 1, Time: 2}, 0.4, true},
+		{stateHeader{PreviousTime: 1, Time: 5, IsReply: true}, 0.5, false},
+		{stateHeader{PreviousTime: 4, Time: 5}, 0.5, false},
+	} {
+		update := stateUpdate{step.header, []underlay.LinkState{{OverflowLoss: float64(step.header.Time) / 10}}}
+		if err := links.handleStateFrame(update.encode()); err != nil {
+			t.Fatal(err)
+		}
+		c.emulator.UpdateNetwork(func(network *underlay.Network) {
+			if delivery := network.MeasureLink(0, underlay.CurrentQueues).Delivery; delivery != 1-step.expectedLoss || (links.gap != nil) != step.hasGap {
+				t.Errorf("after %+v: delivery %v and gap %v, expected %v and %t", step.header, delivery, links.gap, 1-step.expectedLoss, step.hasGap)
+			}
+		})
+	}
 }
