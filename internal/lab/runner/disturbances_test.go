@@ -79,3 +79,10 @@ func TestOnlyOtherProcessesStarveAGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestParseStealTimes(t *testing.T) {
+	const text = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 1 2 3 4 5 6 7 8 0 0\ncpu1 1 2 3 4 5 6 7 9 0 0\ncpu12 1 2 3 4 5 6 7 300 0 0\nintr 5 0 0"
+	if times, expected := parseStealTimes([]byte(text), []int{0, 12}), []time.Duration{80 * ms, 3 * time.Second}; !slices.Equal(times, expected) {
+		t.Errorf("steal times %v, expected %v", times, expected)
+	}
+}

@@ -257,6 +257,7 @@ func renumberFlows(site *history.Site, id mesh.SiteID, flowCounts map[mesh.SiteI
 		}
 	}
 	site.FlowEvents = keepRecords(site.FlowEvents, func(event *history.FlowEvent) bool { return renumber(event.Source, &event.Number) })
+	site.RepairChanges = keepRecords(site.RepairChanges, func(change *history.RepairChange) bool { return renumber(change.Source, &change.Number) })
 	site.StandbyChanges = keepRecords(site.StandbyChanges, func(change *history.StandbyChange) bool { return renumber(change.Source, &change.Number) })
 }
 

@@ -1,11 +1,13 @@
 package runner
 
 import (
-	"cmp"
+	"bytes"
+	"errors"
+	"io"
 	"os"
+	"slices"
+	"strconv"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/emulator"
@@ -19,6 +21,8 @@ const (
 	minStall = emulator.LateThreshold
 	// cpuClocksPerSample bounds the mean number of processes whose CPU time one sample reads.
 	cpuClocksPerSample = 10
+	// maxStatisticsLineSize holds a CPU's line of /proc/stat: its name and ten 64-bit numbers.
+	maxStatisticsLineSize = 256
 )
 
 // hostSample is what the kernel reports about a host at one time.
@@ -53,11 +57,16 @@ func (s hostSample) findStall(previous hostSample) (stall history.Disturbance, i
 
 // runStallDetector records the stalls of this host until the cluster stops.
 func (c *Cluster) runStallDetector() error {
-	cpus, cpusErr := affinity.ListAllowedCPUs()
-	filesystem, err := procfs.NewDefaultFS()
-	if err := cmp.Or(cpusErr, err); err != nil {
+	cpus, err := affinity.ListAllowedCPUs()
+	if err != nil {
 		return err
 	}
+	file, err := os.Open("/proc/stat")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := make([]byte, maxStatisticsLineSize*(slices.Max(cpus)+2))
 	var previous hostSample
 	for index := 0; ; index++ {
 		current := hostSample{dueTime: c.group.Now().Truncate(stallSampleInterval) + stallSampleInterval}
@@ -68,15 +77,13 @@ func (c *Cluster) runStallDetector() error {
 		if err := sleep(c.ctx, current.dueTime-c.group.Now()); err != nil {
 			return err
 		}
-		statistics, err := filesystem.Stat()
-		if err != nil {
+		size, err := file.ReadAt(buffer, 0)
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		current.time = c.group.Now()
+		current.time, current.stealTimes = c.group.Now(), parseStealTimes(buffer[:size], cpus)
 		var totalStealTime time.Duration
-		for _, cpu := range cpus {
-			stealTime := time.Duration(statistics.CPU[int64(cpu)].Steal * float64(time.Second))
-			current.stealTimes = append(current.stealTimes, stealTime.Round(time.Millisecond))
+		for _, stealTime := range current.stealTimes {
 			totalStealTime += stealTime
 		}
 		c.meanStealTime.Store(int64(totalStealTime) / int64(len(cpus)))
@@ -91,6 +98,25 @@ func (c *Cluster) runStallDetector() error {
 		}
 		previous = current
 	}
+}
+
+// parseStealTimes returns the steal time of each of cpus from the start of /proc/stat. Package procfs would
+// parse all fields of the file, which at this rate is a sixth of the lab's CPU time beside a small hub.
+func parseStealTimes(text []byte, cpus affinity.CPUs) []time.Duration {
+	const stealField, clockTick = 8, 10 * time.Millisecond
+	stealTimes := make([]time.Duration, len(cpus))
+	for line := range bytes.Lines(text) {
+		name, _, _ := bytes.Cut(line, []byte(" "))
+		number, isCPU := bytes.CutPrefix(name, []byte("cpu"))
+		cpu, err := strconv.Atoi(string(number))
+		if index := slices.Index(cpus, cpu); isCPU && err == nil && index >= 0 {
+			if fields := bytes.Fields(line); len(fields) > stealField {
+				ticks, _ := strconv.ParseInt(string(fields[stealField]), 10, 64) // The kernel writes an integer.
+				stealTimes[index] = time.Duration(ticks) * clockTick
+			}
+		}
+	}
+	return stealTimes
 }
 
 func (c *Cluster) sumGatewayCPUTimes() (total time.Duration) {
