@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -33,11 +32,16 @@ func (c *checker) checkServiceAffinity(flow *flowLog) {
 		if c.lackedPathsFor(flow.Source, change.From.Site, history.Interval{Start: lookback.Start, End: window.End - 1}, delay) {
 			continue
 		}
-		if outage := measureLongestOutage(c.listOutages(flow, change.From.Site, lookback), window); outage < delay {
+		if len(c.model.Topology.ListGateways(change.From.Site)) == 1 &&
+			measureLongestOutage(c.model.ListBlockedPeriods(flow.Source, change.From.Site, lookback), window) >= delay {
+			continue
+		}
+		isShort := func(outages []history.Interval) bool { return measureLongestOutage(outages, window) < delay }
+		if outages := c.listOutages(flow, change.From.Site, lookback, isShort); isShort(outages) {
 			c.addFlowViolation(&c.ServiceAffinity, change.Time, flow.Source, flow, fmt.Sprintf(
 				"%s from [%s] to [%s] with reason %v, but its site had been unreachable for at most %v, expected %v",
 				change.Kind, c.model.FormatPath(flow.Source, change.From), c.model.FormatPath(flow.Source, change.To),
-				change.Reason, outage, delay))
+				change.Reason, measureLongestOutage(outages, window), delay))
 		}
 	}
 }
@@ -61,20 +65,25 @@ func (c *checker) lackedPathsFor(source, id mesh.SiteID, interval history.Interv
 }
 
 // listOutages returns, in order, the maximal parts of interval in which no permitted path of flow to site delivered.
-func (c *checker) listOutages(flow *flowLog, site mesh.SiteID, interval history.Interval) []history.Interval {
-	var periods, outages []history.Interval
+// Each path can only shorten them, so it disregards the remaining paths once isShort accepts them.
+func (c *checker) listOutages(flow *flowLog, site mesh.SiteID, interval history.Interval, isShort func([]history.Interval) bool) []history.Interval {
+	outages := []history.Interval{interval}
 	for path, period := range c.listPathsToSite(flow, site, interval) {
 		// A period that is shorter than the round trip completes none.
-		if period.Length() >= c.model.MeasureRoute(newAlternativeRoute(flow.Source, path), period.Start).Latency() {
-			periods = append(periods, period)
+		if !slices.ContainsFunc(outages, period.Overlaps) ||
+			period.Length() < c.model.MeasureRoute(newAlternativeRoute(flow.Source, path), period.Start).Latency() {
+			continue
+		}
+		var remainders []history.Interval
+		for _, outage := range outages {
+			remainders = append(remainders,
+				history.Interval{Start: outage.Start, End: min(outage.End, period.Start)}, history.Interval{Start: max(outage.Start, period.End), End: outage.End})
+		}
+		if outages = slices.DeleteFunc(remainders, history.Interval.IsEmpty); isShort(outages) {
+			break
 		}
 	}
-	slices.SortFunc(periods, func(a, b history.Interval) int { return cmp.Compare(a.Start, b.Start) })
-	for _, period := range periods {
-		outages = append(outages, history.Interval{Start: interval.Start, End: period.Start})
-		interval.Start = max(interval.Start, period.End)
-	}
-	return slices.DeleteFunc(append(outages, interval), history.Interval.IsEmpty)
+	return outages
 }
 
 // measureLongestOutage returns the longest time from the start of one of outages to the end of

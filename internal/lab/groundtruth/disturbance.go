@@ -122,6 +122,28 @@ func (s *routeSegment) addDisturbances(index int, tunnel underlay.Tunnel, instan
 	}
 }
 
+// ListBlockedPeriods returns, in order, the maximal parts of interval in which every route from source to destination
+// is blocked at one of its ends: the destination did not run, or a disturbance lost all packets of either.
+func (m *Model) ListBlockedPeriods(source, destination mesh.SiteID, interval history.Interval) (periods []history.Interval) {
+	for !interval.IsEmpty() {
+		state, period := m.GetProcessState(destination, interval.Start)
+		isBlocked, part := state != history.ProcessRunning, interval.Intersect(period)
+		for _, site := range [...]mesh.SiteID{source, destination} {
+			if effects := m.packetDisturbances[packetScope{receiver: site}]; effects != nil {
+				effect, period := effects.get(part.Start)
+				isBlocked, part = isBlocked || effect.isBlocked, part.Intersect(period)
+			}
+		}
+		if last := len(periods) - 1; isBlocked && last >= 0 && periods[last].End == part.Start {
+			periods[last].End = part.End
+		} else if isBlocked {
+			periods = append(periods, part)
+		}
+		interval.Start = part.End
+	}
+	return periods
+}
+
 // FindDisturbanceDelay returns the most that late hosts may have added to a round trip on route during interval.
 func (m *Model) FindDisturbanceDelay(route Route, interval history.Interval) (total time.Duration) {
 	tunnels, _ := route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
