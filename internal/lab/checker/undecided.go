@@ -159,9 +159,16 @@ func (c *checker) allowForLateHosts(listSites func() []mesh.SiteID, check func(*
 	for index, verdict := range c.List() {
 		failed, remaining := c.listFailedChecks(verdict.Verdict), tolerant.List()[index].Verdict
 		// The disturbances may also make a check fail, which proves nothing.
-		examples := remaining.Examples[:min(len(remaining.Examples), len(failed))]
+		var repeated []failedCheck
+		var examples []Violation
+		for position, other := range tolerant.listFailedChecks(remaining) {
+			isSameTime := func(first failedCheck) bool { return first.checkTime == other.checkTime }
+			if len(repeated) < len(failed) && (!c.checksEvents(verdict.Verdict) || slices.ContainsFunc(failed, isSameTime)) {
+				repeated, examples = append(repeated, other), append(examples, remaining.Examples[position])
+			}
+		}
 		verdict.Examples = append(verdict.Examples[:len(verdict.Examples)-len(failed)], examples...)
-		for _, undecided := range subtractChecks(failed, tolerant.listFailedChecks(remaining)) {
+		for _, undecided := range subtractChecks(failed, repeated) {
 			verdict.Violations--
 			verdict.Undecided++
 			if isSaturated {
@@ -170,6 +177,11 @@ func (c *checker) allowForLateHosts(listSites func() []mesh.SiteID, check func(*
 			c.addToBin(verdict.Verdict, c.lateness.findBin(undecided.checkTime), CheckCounts{Undecided: 1})
 		}
 	}
+}
+
+// checksEvents reports whether each check of verdict has the time of a record, which no disturbance can shift.
+func (c *checker) checksEvents(verdict *Verdict) bool {
+	return slices.Contains([]*Verdict{&c.FailedLink, &c.MeasurementAge, &c.Dwell, &c.ServiceAffinity, &c.PermittedPath}, verdict)
 }
 
 // failedCheck locates a violation that may turn out to be undecided.
@@ -183,9 +195,10 @@ func (c *checker) listFailedChecks(verdict *Verdict) []failedCheck {
 	return slices.DeleteFunc(slices.Clone(c.failedChecks), func(failed failedCheck) bool { return failed.verdict != verdict })
 }
 
-// subtractChecks removes from failed the same check as each of remaining. A disturbance can shift a check's time, so that is the nearest.
+// subtractChecks removes from failed the same check as each of remaining, which has no more
+// elements. A disturbance can shift a check's time, so that is the nearest.
 func subtractChecks(failed, remaining []failedCheck) []failedCheck {
-	for _, other := range remaining[:min(len(remaining), len(failed))] {
+	for _, other := range remaining {
 		slices.SortStableFunc(failed, func(a, b failedCheck) int {
 			return cmp.Compare((a.checkTime - other.checkTime).Abs(), (b.checkTime - other.checkTime).Abs())
 		})

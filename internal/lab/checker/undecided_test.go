@@ -175,3 +175,14 @@ func TestUndecidedCheckOnSaturatedHostIsInconclusive(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckThatOnlyDisturbancesFailDoesNotConfirmAnother(t *testing.T) {
+	builder := fixture.NewBuilder(t, failUplink) // from 10 s
+	builder.OpenFlow(5, 90).Place(5, fixture.ISPPath).Move(13.2, fixture.MPLSPath, mesh.ReasonLowerCost)
+	builder.Disturbances = []history.Disturbance{
+		newDisturbance(history.DisturbancePause, fixture.DCWest, 1, 6), newDisturbance(history.DisturbanceClient, fixture.EastBranch, 10, 10.5),
+	}
+	if actual := checkHistory(t, builder).FailedLink; actual.Violations != 0 || actual.Undecided != 1 || len(actual.Examples) != 0 {
+		t.Errorf("failed_link is %+v, expected the move to be undecided", actual)
+	}
+}
