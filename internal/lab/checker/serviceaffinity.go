@@ -77,7 +77,8 @@ func (c *checker) listOutages(flow *flowLog, site mesh.SiteID, interval history.
 		var remainders []history.Interval
 		for _, outage := range outages {
 			remainders = append(remainders,
-				history.Interval{Start: outage.Start, End: min(outage.End, period.Start)}, history.Interval{Start: max(outage.Start, period.End), End: outage.End})
+				history.Interval{Start: outage.Start, End: min(outage.End, period.Start)},
+				history.Interval{Start: max(outage.Start, period.End), End: outage.End})
 		}
 		if outages = slices.DeleteFunc(remainders, history.Interval.IsEmpty); isShort(outages) {
 			break

@@ -28,7 +28,8 @@ func TestBatchesJoinToTheWholeRecord(t *testing.T) {
 		}
 		joined, expected := JoinBatches(append(batches, drained.DrainBatch(scenario.Forever)), time.Minute), whole.Finish()
 		if !reflect.DeepEqual(joined, expected) || len(expected.Deliveries) < 10 {
-			t.Errorf("seed %d: %d flows and the periods %v, expected %d and %v", seed, len(joined.Flows), joined.Deliveries, len(expected.Flows), expected.Deliveries)
+			t.Errorf("seed %d: %d flows and the periods %v, expected %d and %v",
+				seed, len(joined.Flows), joined.Deliveries, len(expected.Flows), expected.Deliveries)
 		}
 	}
 }

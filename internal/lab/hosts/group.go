@@ -30,8 +30,10 @@ const (
 	// rootIndex is the host that owns the clock, the link queues and the report.
 	rootIndex = 0
 
-	defaultJoinTimeout = 2 * time.Minute
-	closeTimeout       = time.Second
+	defaultJoinTimeout = 5 * time.Minute
+	// After neighborTimeout, a host starts without the few neighbors that it has no connection to.
+	neighborTimeout = 30 * time.Second
+	closeTimeout    = time.Second
 
 	// Some networks set up a route for each new pair of machines, and delay it by seconds if many ask at once.
 	// So the root gets a new connection every rootDialInterval, and all other hosts together one every neighborDialInterval.
@@ -71,7 +73,7 @@ type Options struct {
 	Index int
 	// RunDigest identifies the scenario and its options. Hosts with different digests refuse each other.
 	RunDigest [32]byte
-	// JoinTimeout is how far apart hosts may start, and how long one waits for a silent root. The default is 2 minutes.
+	// JoinTimeout is how far apart hosts may start, and how long one waits for a silent root. The default is 5 minutes.
 	JoinTimeout time.Duration
 }
 
@@ -83,7 +85,7 @@ type Handler interface {
 	// HandleOutage is called when an outage of any host, this one included, begins and when it ends. Calls are serialized.
 	// A host that was disconnected gets only the latest state of each host, possibly for a second time.
 	HandleOutage(outage Outage)
-	// HandleIsolation is called when this host has stopped to hear all others, and when it hears the root again.
+	// HandleIsolation is called when this host has stopped to hear the root and many others, and when it hears the root again.
 	HandleIsolation(isIsolated bool)
 	// HandleReconnection is called when a neighbor is connected again. The frames on the previous connection may be lost.
 	HandleReconnection(hostIndex int)
@@ -221,12 +223,12 @@ func (g *Group) dialNeighbors() {
 }
 
 func (g *Group) waitForNeighbors() error {
-	for deadline := time.Now().Add(g.options.JoinTimeout); ; {
+	for startTime := time.Now(); ; {
 		index := slices.IndexFunc(g.neighbors, func(p *peer) bool { return !p.isConnected.Load() })
 		switch {
-		case index < 0:
+		case index < 0 || time.Since(startTime) > neighborTimeout && g.hearsMostNeighbors():
 			return nil
-		case time.Now().After(deadline):
+		case time.Since(startTime) > g.options.JoinTimeout:
 			return fmt.Errorf("no connection with %s within %v", g.describeHost(g.neighbors[index].index), g.options.JoinTimeout)
 		case !g.sleep(pollInterval):
 			return context.Cause(g.ctx)

@@ -70,10 +70,25 @@ func (g *Group) runMonitor() {
 		if g.clock.probeAgeTicks.Add(1) >= heartbeatTicks {
 			g.sendClockRequest()
 		}
-		if g.getPhase() == phaseRunning && !slices.ContainsFunc(peers, func(p *peer) bool { return p.silentTicks.Load() < outageTicks }) {
+		if g.getPhase() == phaseRunning && g.isCutOffFromRoot() {
 			g.setIsolated(true)
 		}
 	}
+}
+
+// isCutOffFromRoot reports whether the root has been silent for an outage, and a quarter of the neighbors without one are silent too.
+// So it holds for each of several hosts that are cut off together, and for none if only the root has stalled.
+func (g *Group) isCutOffFromRoot() bool {
+	var liveCount, silentCount int
+	for _, p := range g.neighbors {
+		if p.index != rootIndex && !g.IsInOutage(p.index) {
+			liveCount++
+			if p.isSilent() {
+				silentCount++
+			}
+		}
+	}
+	return g.peers[rootIndex].silentTicks.Load() >= outageTicks && 4*silentCount >= liveCount
 }
 
 // hasManyLateHosts reports whether the heartbeats of over a quarter of the hosts without an outage, and of over two, are overdue.

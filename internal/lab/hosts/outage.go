@@ -151,11 +151,12 @@ func (g *Group) setIsolated(isIsolated bool) {
 	}
 }
 
-// canEndOutage reports whether this host has an outage, and hears all but a tenth of its neighbors that have none. Detours avoid those few.
 func (g *Group) canEndOutage() bool {
-	if !g.IsInOutage(g.options.Index) || g.getPhase() < phaseRunning {
-		return false
-	}
+	return g.IsInOutage(g.options.Index) && g.getPhase() >= phaseRunning && g.hearsMostNeighbors()
+}
+
+// hearsMostNeighbors reports whether at most a tenth of the neighbors are silent without an outage. Detours avoid those few.
+func (g *Group) hearsMostNeighbors() bool {
 	silentCount := 0
 	for _, p := range g.neighbors {
 		if p.isSilent() && !g.IsInOutage(p.index) {

@@ -175,3 +175,25 @@ func TestBrokenConnectionBetweenLiveHostsReportsItsPackets(t *testing.T) {
 		t.Errorf("dropped packet %q, expected %q", payload, "lost")
 	}
 }
+
+func TestHostIsCutOffOnlyIfNeighborsFallSilentWithTheRoot(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		silentHosts []int
+		isExpected  bool
+	}{
+		"stalled root":         {[]int{0}, false},
+		"root and a lost host": {[]int{0, 11}, false},
+		"lost neighbors":       {[]int{5, 6, 7, 8, 9, 10, 11}, false},
+		"side of four hosts":   {[]int{0, 5, 6, 7, 8, 9, 10, 11}, true},
+	} {
+		group := newGroups(t, 12, Options{})[1]
+		for _, p := range group.neighbors {
+			if p.isConnected.Store(true); slices.Contains(testCase.silentHosts, p.index) {
+				p.silentTicks.Store(outageTicks)
+			}
+		}
+		if isCutOff := group.isCutOffFromRoot(); isCutOff != testCase.isExpected {
+			t.Errorf("%s: cut off is %t, expected %t", name, isCutOff, testCase.isExpected)
+		}
+	}
+}

@@ -95,7 +95,8 @@ func TestFlowsOfARestartedHostGetConsecutiveNumbers(t *testing.T) {
 		peer.FlowEvents = append(peer.FlowEvents, history.FlowEvent{FlowID: history.FlowID{Source: source, Number: number}, Kind: history.FlowRemoved})
 	}
 	outage := hosts.Outage{Host: 1, Start: 20 * time.Second, NoticeTime: 21 * time.Second, End: 30 * time.Second, RestartCount: 1}
-	mergeHost(h, source, []hosts.Outage{outage}, []checkpoint{newCheckpoint(19*time.Second, 0, 1)}, []checkpoint{newCheckpoint(31*time.Second, firstNewNumber)})
+	mergeHost(h, source, []hosts.Outage{outage},
+		[]checkpoint{newCheckpoint(19*time.Second, 0, 1)}, []checkpoint{newCheckpoint(31*time.Second, firstNewNumber)})
 	if err := h.Validate(); err != nil {
 		t.Fatal(err)
 	}

@@ -25,7 +25,7 @@ const (
 // The group serializes the calls that use its fields.
 type outageDriver struct {
 	inOutage map[int]bool // by host index
-	// isolationStart is the lab time since which this host has heard no other, or 0.
+	// isolationStart is the lab time since which this host has found itself cut off, or 0.
 	isolationStart time.Duration
 }
 
@@ -91,7 +91,8 @@ func (c *Cluster) isCutOff(hostIndex int) bool {
 
 func (c *Cluster) applyCutOff(hostIndex int) {
 	// The index is negative, so that it differs from that of every event of the scenario.
-	event := scenario.Event{Index: -1 - hostIndex, Action: scenario.ActionPartition, Direction: scenario.DirectionBoth, Sites: c.listHostSites(hostIndex)}
+	event := scenario.Event{Index: -1 - hostIndex, Action: scenario.ActionPartition, Direction: scenario.DirectionBoth}
+	event.Sites = c.listHostSites(hostIndex)
 	isCutOff := c.isCutOff(hostIndex)
 	for _, id := range event.Sites {
 		c.emulator.SetCutOff(id, isCutOff)
