@@ -148,3 +148,59 @@ func TestQueueOfAMinorityOfPathsIsNotTheUplinks(t *testing.T) {
 		}
 	}
 }
+
+// recordHealthyPeriod varies the loads of uplinks 1 and 2 around 100 Mbit/s for 6 s. Their delays follow with slopes, in ms for each Mbit/s.
+func recordHealthyPeriod(slopes [2]float64, growthMs float64) (*grant.Ramp, mesh.Time) {
+	const lagTickCount = 3
+	ramp, now := grant.NewRamp(1), mesh.Time(time.Hour)
+	issuer := grant.NewIssuer(ramp, 0, nil)
+	computeRateMbit := func(tick int) float64 { return 100 + 3*math.Sin(float64(tick)/8) }
+	for tick := range 120 {
+		now = now.Add(tickInterval)
+		loads, queues := [mesh.MaxUplinks]grant.Load{failedUplink: {Rate: 400 * units.Mbit}}, [mesh.MaxUplinks]grant.Queue{}
+		for index, slope := range slopes {
+			loads[1+index].Rate = units.Rate(computeRateMbit(tick) * float64(units.Mbit))
+			queues[1+index] = grant.Queue{GrowthMs: growthMs, DelayMs: slope * computeRateMbit(tick-lagTickCount), SampleCount: 100, OldestTime: now}
+		}
+		issuer.Tick(now, &queues)
+		ramp.SetLoads(now, &loads)
+	}
+	return ramp, now
+}
+
+func TestFirstRoundAdmitsWhatTheSlopesShowToBeSpare(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		slopes           [2]float64
+		priority         int
+		minMbit, maxMbit [2]int
+	}{
+		"a steep and a wide trunk": {[2]float64{0.05, 0.004}, business, [2]int{0, 120}, [2]int{10, 160}},
+		"two steep trunks":         {[2]float64{0.1, 0.1}, business, [2]int{10, 10}, [2]int{30, 30}},
+		"no response of any queue": {[2]float64{0, 0}, business, [2]int{10, 10}, [2]int{25, 25}},
+		"bulk beside a flat queue": {[2]float64{0.05, 0}, backup, [2]int{0, 30}, [2]int{10, 60}},
+	} {
+		ramp, now := recordHealthyPeriod(testCase.slopes, 0)
+		var admittedMbit [2]int
+		for range 400 {
+			if uplink, isAdmitted := ramp.ReserveCopies(now, testCase.priority, alternatives, units.Mbit); isAdmitted {
+				admittedMbit[uplink-1]++
+			}
+		}
+		for index, rateMbit := range admittedMbit {
+			if rateMbit < testCase.minMbit[index] || rateMbit > testCase.maxMbit[index] {
+				t.Errorf("%s: %d Mbit/s on uplink %d, expected %d to %d", name, rateMbit, 1+index, testCase.minMbit[index], testCase.maxMbit[index])
+			}
+		}
+	}
+}
+
+func TestSteeperOfTwoEqualQueuesIsReportedAsLonger(t *testing.T) {
+	for growthMs, isSteepLonger := range map[float64]bool{0.5: false, 3: true} {
+		ramp, now := recordHealthyPeriod([2]float64{0.1, 0.01}, growthMs)
+		steepMs, _ := ramp.GetPeakGrowth(now, 1)
+		wideMs, _ := ramp.GetPeakGrowth(now, 2)
+		if steepMs > wideMs+1 != isSteepLonger {
+			t.Errorf("growth of %v ms: reports of %.1f and %.1f ms, expected a difference: %t", growthMs, steepMs, wideMs, isSteepLonger)
+		}
+	}
+}

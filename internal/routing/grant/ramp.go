@@ -19,6 +19,9 @@ const (
 	inputLifetime = 300 * time.Millisecond
 	// peakDuration spans the interval at which rate control tests a full link.
 	peakDuration = 2000 * time.Millisecond
+	// A queue that has grown by minPredictedGrowthMs is reported with the growth that newLoadShare of the gateway's load would add.
+	minPredictedGrowthMs = 1.0
+	newLoadShare         = 0.04
 	// A demand may overdraw an uplink's room by overdraftShare of its window, which saves a second grant for the rest.
 	overdraftShare = 0.25
 )
@@ -129,6 +132,7 @@ func (r *Ramp) poolQueuesLocked(now mesh.Time, uplink int) Queue {
 
 // GetPeakGrowth returns the highest growth of the queue of uplink in the last peakDuration, and the time of its oldest sample.
 // A link that rate control holds at its capacity keeps filling and draining, so its present queue understates how full it is.
+// The growth includes the prediction for newLoadShare.
 func (r *Ramp) GetPeakGrowth(now mesh.Time, uplink int) (growthMs float64, oldestTime mesh.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -136,6 +140,19 @@ func (r *Ramp) GetPeakGrowth(now mesh.Time, uplink int) (growthMs float64, oldes
 	for _, sample := range samples[samples.findIndex(now.Add(-peakDuration)):] {
 		if sample.queue.GrowthMs > growthMs {
 			growthMs, oldestTime = sample.queue.GrowthMs, sample.queue.OldestTime
+		}
+	}
+	// Of two queues that have grown alike, the steeper has less room for the flows that begin next.
+	if growthMs > minPredictedGrowthMs {
+		if !r.isCurrent {
+			r.updateStatesLocked(now)
+		}
+		var totalRate units.Rate
+		for _, state := range r.states {
+			totalRate += state.measuredRate
+		}
+		if fitted := r.states[uplink].slope; fitted.isSignificant {
+			growthMs, oldestTime = growthMs+fitted.upperBound*newLoadShare*float64(totalRate), min(oldestTime, r.oldestTime)
 		}
 	}
 	return growthMs, oldestTime
