@@ -12,6 +12,8 @@ A standby hides that wait, but not for a flow whose only alternative is relayed,
 The [deadline](one-failure-deadline.md) waits 2.8 s, because a queue that fills between two packets looks like a failure and P5 calls it none. Pairs already took 1.1 s of silence in a dense stream as proof.
 To imitate that, a queue must grow ten times faster than time passes. Then the load is over ten times the capacity, the buffer is full within a third of a second, and the link drops nine packets of ten, which P5 does call a failure.
 Only a burst that ends just as it has filled over 1.1 s of buffer is left. That argument does not depend on a second path, so the rule now applies to every flow within its dwell time, unless the path has shown a queue.
+A flow with one path also needs the inbound direction to stay silent. Without that condition, `bufferbloat` seed 16 once moved a flow behind a queue of 1,050 ms in each direction, presumably by this rule.
+The families below were measured before it was added.
 
 | Alone | Before | After |
 |---|--:|--:|

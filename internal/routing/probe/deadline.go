@@ -43,6 +43,12 @@ func (m *Monitor) HasStreamFailed(now mesh.Time) bool {
 	return now >= m.verdict.getFailureTime(limits{timeout: timeout, deadline: m.getStreamFailureTime(timeout)})
 }
 
+// IsInboundSilent reports whether no packet has arrived since the present suspicion. Otherwise a
+// queue in each direction may have delayed the round trips, and their two gaps are no failure (P5).
+func (m *Monitor) IsInboundSilent() bool {
+	return m.inbound.arrivalTime < m.suspicionTime && (m.data == nil || m.data.arrivalTime < m.suspicionTime)
+}
+
 // hadDenseStream reports whether data arrived densely until the present suspicion, with no sign of a queue.
 func (m *Monitor) hadDenseStream() bool {
 	return m.data.isActive(m.suspicionTime) && m.data.showsMisses && m.data.getSilenceLimit() < probeIntervals[RateFast] && !m.hasRoundTripGrown()

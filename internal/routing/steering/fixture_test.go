@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/capacity"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
@@ -95,7 +96,7 @@ func newFixture(t *testing.T, delay time.Duration) *fixture {
 		}))
 	}
 	prober := probe.NewProber(mesh.Sharding{Count: 1}, f.shards[localSite-1])
-	f.Steering = New(f.now, Options{Config: genesis, Random: rand.New(rand.NewPCG(1, 0)), Prober: prober, Sender: f})
+	f.Steering = New(f.now, Options{Config: genesis, Random: rand.New(rand.NewPCG(1, 0)), Prober: prober, Sender: f, Capacities: capacity.NewTester(nil)})
 	f.SetFlowTable(new(flow.Table))
 	for _, relay := range genesis.Relays() {
 		prober.ActivatePeer(f.now, relay, mesh.Never)
@@ -110,6 +111,7 @@ func (f *fixture) runFor(duration time.Duration) {
 		f.now = f.now.Add(probe.DeadlineGranularity)
 		for ; len(f.inFlight) > 0 && f.inFlight[0].arrivalTime <= f.now; f.inFlight = f.inFlight[1:] {
 			delivery := f.inFlight[0]
+			f.shards[delivery.receiver-1].RecordContact(f.now)
 			f.shards[delivery.receiver-1].HandleMessage(f.now, f.now, delivery.path, delivery.message)
 		}
 		for _, shard := range f.shards {

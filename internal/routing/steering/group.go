@@ -14,7 +14,7 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 	switch {
 	case group.Second.Exists():
 		s.states = append(s.states[:0], s.describeStreamPath(now, u), s.describeStreamPath(now, s.inUseByPath[group.Second.Path]))
-	case group.IsDwelling(now) && u.monitor != nil && !u.monitor.IsQueueing(now):
+	case group.IsDwelling(now) && u.monitor != nil && u.monitor.IsInboundSilent() && !u.monitor.IsQueueing(now):
 		s.states = append(s.states[:0], s.describeStreamPath(now, u))
 	default:
 		s.states = append(s.states[:0], s.describePathInUse(now, u))
