@@ -54,6 +54,9 @@ func (d *dispatcher) HandlePathChange(change shard.PathChange) {
 }
 
 func (d *dispatcher) HandleStall(endTime mesh.Time, duration time.Duration, cause shard.StallCause) {
+	if cause == shard.StallCauseLateWakeup {
+		d.flows.HandlePause(endTime, duration)
+	}
 	(*Gateway)(d).emitEvent(Event{Kind: EventStall, Time: endTime, Duration: duration, StallCause: cause})
 }
 

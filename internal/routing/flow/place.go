@@ -47,7 +47,7 @@ func (t *Table) placeAtFormerSite(now mesh.Time, class pathgroup.Class, flowPoli
 		if decision.Path.Site != 0 {
 			return decision
 		}
-		if requestTime = max(requestTime, liveTime).Add(service.FailoverDelay); now < requestTime {
+		if requestTime = max(requestTime, liveTime, t.resumeTime).Add(service.FailoverDelay); now < requestTime {
 			return mesh.Decision{Reason: mesh.ReasonPending}
 		}
 	}

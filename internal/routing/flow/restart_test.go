@@ -171,6 +171,23 @@ func TestReopenedTupleOnADeadPathWaitsOnlyOnceBesideASilentSite(t *testing.T) {
 	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, original.Site)
 }
 
+func TestPauseAfterARebootIsNoSilenceOfATuplesSite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	current := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
+	setCutOff(current, true)
+	f.owner.Reboot(t)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(time.Second)
+	f.owner.IsPaused = true
+	current.Impairments[0] = func(bool) (time.Duration, bool) { return 100 * time.Millisecond, false }
+	current.IsUplinkFailed[0] = false
+	f.RunFor(5 * time.Second)
+	f.owner.IsPaused = false
+	f.RunFor(3 * time.Second)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, current.Site.ID)
+}
+
 func TestTupleKeepsItsSiteAfterALongWaitForTheReplicas(t *testing.T) {
 	t.Parallel()
 	storage := &replaceableStorage{store.NewMemory()}

@@ -27,7 +27,16 @@ const (
 	siteSearchTime = 700 * time.Millisecond
 	// holderTestTimeout is how long a flow waits for a round trip on the paths that a site holds it on. P5 calls that silence a failure.
 	holderTestTimeout = 1300 * time.Millisecond
+	// minRestartingPause is the shortest pause of the gateway that restarts those waits. A busy one has shorter stalls all the time.
+	minRestartingPause = 250 * time.Millisecond
 )
+
+// HandlePause reports that the gateway did not run for duration until endTime. No site counts as silent for that time.
+func (t *Table) HandlePause(endTime mesh.Time, duration time.Duration) {
+	if duration >= minRestartingPause {
+		t.resumeTime = endTime
+	}
+}
 
 // startQuery asks the sites that may hold a pending flow, if there are any.
 func (t *Table) startQuery(now mesh.Time, flow *Flow) {
@@ -104,7 +113,8 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 	delay := min(max(service.FailoverDelay, minAnswerTimeout), mesh.MaxFailoverTime)
 	// Its probes may get through while its answers do not.
 	isOverdue := now.Sub(max(flow.decisionTime, t.groups.GetAnswerTime(site))) >= mesh.MaxFailoverTime-silenceMargin
-	if (now.Sub(silenceTime) >= delay || isOverdue) && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
+	hasWaited := (now.Sub(silenceTime) >= delay || isOverdue) && now.Sub(t.resumeTime) >= delay-silenceMargin
+	if hasWaited && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
 		return false
 	}
 	if !t.isSiteLive(now, site) {
@@ -161,7 +171,7 @@ func (t *Table) confirmHolder(now mesh.Time, group *Group) (isConfirmed, mustWai
 	if err == nil {
 		group.testTime = now
 	}
-	return err == nil, errors.Is(err, pathgroup.ErrNoRoundTrip) && now.Sub(max(group.testTime, t.catchUpTime)) < holderTestTimeout
+	return err == nil, errors.Is(err, pathgroup.ErrNoRoundTrip) && now.Sub(max(group.testTime, t.catchUpTime, t.resumeTime)) < holderTestTimeout
 }
 
 // getRoundTripAge returns the age of the oldest of the last round trips on the paths of group.

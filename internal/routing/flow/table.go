@@ -76,6 +76,7 @@ type Table struct {
 	isProvisional bool
 	isCatchingUp  bool
 	catchUpTime   mesh.Time // when isCatchingUp last changed
+	resumeTime    mesh.Time // see HandlePause
 	deadline      mesh.Time
 
 	slots    slotArray

@@ -36,9 +36,6 @@ type Member struct {
 // Group returns the group or mirror of m, or nil if m has ended.
 func (m *Member) Group() *Group { return m.group }
 
-// IsSplitting reports whether m waits for the end of SplitMember.
-func (m *Member) IsSplitting() bool { return m.pendingGroup != nil }
-
 // IsOrphan reports whether m is an inbound member that its owner has not sent again since a restart. It may have ended there.
 func (m *Member) IsOrphan() bool { return m.group != nil && !m.group.IsOwned && m.recordSequence == 0 }
 
