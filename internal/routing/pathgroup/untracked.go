@@ -20,7 +20,8 @@ func (t *Table) SendPoll(now mesh.Time, path mesh.Path, urgency mesh.Urgency) {
 }
 
 // EncodeEarlyMessages yields updates with the owned groups on path and their members, for a new process of path.Site, to which they
-// can travel with the handshake (P6). Each message is valid until the next.
+// can travel with the handshake (P6). Those on other paths fill the last update, because they would otherwise cross the backlog of
+// a restarted hub twice. Each message is valid until the next.
 func (t *Table) EncodeEarlyMessages(path mesh.Path) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		writer, recordCount := &t.outbox.writer, 0
@@ -33,8 +34,13 @@ func (t *Table) EncodeEarlyMessages(path mesh.Path) iter.Seq[[]byte] {
 			writer.AppendRecord(&record)
 			recordCount++
 		}
+		var otherGroups []*Group
 		for _, group := range t.ListSiteGroups(path.Site) {
-			if !group.IsOwned || group.parent != nil || group.Paths.Primary != path && group.Paths.Second.Path != path {
+			if !group.IsOwned || group.parent != nil {
+				continue
+			}
+			if group.Paths.Primary != path && group.Paths.Second.Path != path {
+				otherGroups = append(otherGroups, group)
 				continue
 			}
 			// Each message repeats the group, because the messages may be reordered.
@@ -48,6 +54,15 @@ func (t *Table) EncodeEarlyMessages(path mesh.Path) iter.Seq[[]byte] {
 						return
 					}
 				}
+			}
+		}
+		for _, group := range otherGroups {
+			if recordCount > 0 && !hasRoom(writer, recordCount, 2) {
+				break
+			}
+			appendItem(group)
+			for index := 0; index < len(group.members) && hasRoom(writer, recordCount, 1); index++ {
+				appendItem(group.members[index])
 			}
 		}
 		if recordCount > 0 {
