@@ -96,8 +96,10 @@ func (t *Table) Lock(spec Spec) (err error) {
 	}
 	if t.lockConn == nil {
 		t.lockConn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(conn *netlink.Conn) (err error) {
+			// With an option, package nftables no longer fits the buffers to each batch. These are limits, and allocate nothing.
+			const bufferSize = 256 << 20
 			t.lockFile, err = conn.SyscallConn()
-			return err
+			return errors.Join(err, conn.SetWriteBuffer(bufferSize), conn.SetReadBuffer(bufferSize))
 		}))
 	}
 	if err == nil {

@@ -1,6 +1,12 @@
 package kernelfilter
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
 
 func (h *firewallHost) reinstall() {
 	if err := h.table.Install(h.table.spec); err != nil {
@@ -41,5 +47,17 @@ func TestChangedTableIsReplaced(t *testing.T) {
 		if h.reinstall(); h.table.generation != changeCount+1 {
 			t.Errorf("after %q the table was not replaced", command)
 		}
+	}
+}
+
+func TestTableOfTheMostSegmentsCanBeLocked(t *testing.T) {
+	h := newFirewallHost(t)
+	spec := h.table.spec
+	for id := mesh.SegmentID(1); id <= config.MaxSegmentCount; id++ {
+		spec.Segments = append(spec.Segments, Segment{ID: id, LANs: []string{fmt.Sprint("lan", id)}})
+	}
+	defer h.table.Unlock()
+	if err := h.table.Lock(spec); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -19,12 +19,12 @@ type announcement struct {
 	config *config.Config
 	site   mesh.SiteID
 	// shared holds Guard.Shared. In the main table, these prefixes and default routes would capture the underlay's packets.
-	shared  map[netip.Prefix]bool
+	shared  prefixSet
 	targets map[rtnl.Family]rtnl.Target // nil while the device is down
 }
 
 func (a *announcement) includesRoute(prefix netip.Prefix, destination mesh.Destination) bool {
-	return a.targets != nil && !config.IsDefaultRoute(prefix) && !a.shared[prefix] &&
+	return a.targets != nil && !config.IsDefaultRoute(prefix) && !a.shared.hasMember(prefix) &&
 		isRemoteDestination(a.config, a.site, destination) && !a.config.IsPlannedDestination(destination)
 }
 
@@ -35,7 +35,7 @@ func (a *announcement) includesPrefix(prefix netip.Prefix) bool {
 
 // listPossibleChanges returns prefixes among which are all that only one of a and previous includes. Both must have the same targets.
 func (a *announcement) listPossibleChanges(previous *announcement) []netip.Prefix {
-	prefixes := slices.AppendSeq(slices.Collect(maps.Keys(a.shared)), maps.Keys(previous.shared))
+	prefixes := slices.Concat(slices.Concat(a.shared.runs, previous.shared.runs)...)
 	for _, change := range a.config.ListRouteChanges(previous.config) {
 		prefixes = append(prefixes, change.Prefix)
 	}

@@ -3,6 +3,7 @@ package kernelroute
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -25,6 +26,38 @@ func getRouteKey(route rtnl.Route) routeKey {
 type kernelState struct {
 	rules  []rtnl.Rule
 	routes []rtnl.Route
+	// exclusive stands for further routes, none of which has the routeKey of one of routes.
+	exclusive exclusiveRoutes
+}
+
+// exclusiveRoutes is a blackhole route in exclusiveTable for each of prefixes, and one to the device unless targets is nil.
+// Only these routes grow with the mesh, so a pass compares their prefixes, and builds the routes of those that differ.
+type exclusiveRoutes struct {
+	prefixes []netip.Prefix // ascending
+	targets  map[rtnl.Family]rtnl.Target
+}
+
+// listRoutesExcept returns the routes of s, without those of the exclusive prefixes that have the same routes in other.
+func (s kernelState) listRoutesExcept(other exclusiveRoutes) []rtnl.Route {
+	routes, targets, shared := slices.Clone(s.routes), s.exclusive.targets, other.prefixes
+	if !maps.Equal(targets, other.targets) {
+		shared = nil
+	}
+	for _, prefix := range s.exclusive.prefixes {
+		for len(shared) > 0 && shared[0] != prefix && shared[0].Compare(prefix) < 0 {
+			shared = shared[1:]
+		}
+		if len(shared) > 0 && shared[0] == prefix {
+			shared = shared[1:]
+			continue
+		}
+		class := rtnl.RouteClass{Table: exclusiveTable, Metric: discardMetric, Protocol: routeProtocol}
+		routes = append(routes, rtnl.Target{Type: rtnl.RouteBlackhole}.NewRoute(class, prefix))
+		if class.Metric = deviceMetric; targets != nil {
+			routes = append(routes, targets[rtnl.GetFamily(prefix)].NewRoute(class, prefix))
+		}
+	}
+	return routes
 }
 
 func readKernelState(conn *rtnl.Conn) (kernelState, error) {
@@ -55,7 +88,7 @@ func readKernelState(conn *rtnl.Conn) (kernelState, error) {
 
 // listGuardedPrefixes returns the prefixes whose packets s discards.
 func (s kernelState) listGuardedPrefixes() (addressSpace, remote []netip.Prefix) {
-	for _, route := range s.routes {
+	for _, route := range s.listRoutesExcept(exclusiveRoutes{}) {
 		if isSegmentTable(route.Table) {
 			continue
 		}
@@ -72,6 +105,7 @@ func (s kernelState) listGuardedPrefixes() (addressSpace, remote []netip.Prefix)
 //
 // What discards packets is added first and deleted last, and a throw route exists only while the rules for its local prefix do.
 func applyState(conn *rtnl.Conn, installed, expected kernelState) error {
+	installed.routes, expected.routes = installed.listRoutesExcept(expected.exclusive), expected.listRoutesExcept(installed.exclusive)
 	change := &kernelChange{conn: conn, obsoleteRoutes: make(map[routeKey]rtnl.Route, len(installed.routes))}
 	for _, route := range installed.routes {
 		change.obsoleteRoutes[getRouteKey(route)] = route

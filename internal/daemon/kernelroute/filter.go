@@ -46,6 +46,13 @@ func (g *Guard) newFilterSpec(host *hostState, segments segmentPlan) kernelfilte
 		spec.Classes[prefix] = kernelfilter.ClassLocal
 	}
 	for table, prefixes := range g.groupRemotePrefixes() {
+		if table == exclusiveTable && len(cleartext) == 0 && !slices.ContainsFunc(g.Inventory.AddressSpace, config.IsDefaultRoute) {
+			runs := newPrefixSet(prefixes).runs // One scan omits most of those that the loop would search for.
+			prefixes = nil
+			for _, run := range runs {
+				prefixes = appendOutermost(prefixes, run, g.Inventory.AddressSpace)
+			}
+		}
 		for _, prefix := range prefixes {
 			if table != exclusiveTable || !space.hasSpecificCover(prefix) || slices.ContainsFunc(cleartext, prefix.Overlaps) {
 				spec.Classes[prefix] = classByTable[table]

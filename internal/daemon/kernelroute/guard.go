@@ -74,7 +74,7 @@ func newGuard(active *config.Config, inventory Inventory, endpoints []netip.Addr
 	b := guardBuilder{
 		Guard: &Guard{Format: guardFileFormat, Inventory: inventory, LANInterfaces: host.lanNames, LANSource: host.lanSource},
 		host:  host, own: newPrefixSet(inventory.listOwnPrefixes()),
-		discarded: newPrefixSet(inventory.listDiscardedPrefixes()), space: newPrefixSet(inventory.listSpacePrefixes()),
+		discarded: inventory.newDiscardedSet(), space: newPrefixSet(inventory.listSpacePrefixes()),
 	}
 	b.SegmentLANs = host.segmentLANs
 	if host.lanSource == LANSourcePending {
@@ -113,7 +113,10 @@ func (g *Guard) withholdNewExemptions(previous *Guard, host *hostState) {
 
 func (b guardBuilder) addSharedPrefixes(underlayAddresses []netip.Addr) {
 	// Most of the thousands of endpoints are outside these, which a binary search shows several times faster than the sets.
-	guarded := slices.Concat(b.Inventory.AddressSpace, b.Inventory.listOwnPrefixes(), b.Inventory.listDiscardedPrefixes())
+	guarded := slices.Concat(b.Inventory.AddressSpace, b.Inventory.listOwnPrefixes())
+	for _, run := range b.discarded.runs {
+		guarded = appendOutermost(guarded, run, b.Inventory.AddressSpace)
+	}
 	guarded = config.SubtractPrefixes(slices.DeleteFunc(guarded, config.IsDefaultRoute), nil)
 	for _, address := range underlayAddresses {
 		index, isFirst := slices.BinarySearchFunc(guarded, address, func(prefix netip.Prefix, address netip.Addr) int {

@@ -357,9 +357,9 @@ func (i *Installer) planPass(input installerInput) *passResult {
 	return &passResult{
 		installerInput: input, guard: guard, host: host,
 		announcement: &announcement{
-			config: input.config, site: i.options.Site, shared: newPrefixSet(guard.Shared).members, targets: guard.selectRouteTargets(host),
+			config: input.config, site: i.options.Site, shared: newPrefixSet(guard.Shared), targets: guard.selectRouteTargets(host),
 		},
-		guarded: newPrefixSet(slices.Concat(inventory.AddressSpace, inventory.listOwnPrefixes(), inventory.listDiscardedPrefixes())),
+		guarded: inventory.newDiscardedSet(inventory.AddressSpace, inventory.listOwnPrefixes()),
 	}
 }
 

@@ -63,13 +63,13 @@ func isRemoteDestination(active *config.Config, site mesh.SiteID, destination me
 // A planned site has no gateway, so hosts keep reaching it as they did before it was added. Its
 // prefix is therefore listed only if previous guarded it, and unless the operator has made it an exception.
 func (v Inventory) selectRemotePrefixes(active *config.Config, previous Inventory, endpoints []netip.Addr, host *hostState) (remote []netip.Prefix) {
-	var wasGuarded map[netip.Prefix]bool
+	var wasGuarded prefixSet
 	if active.PlannedSiteCount() > 0 {
-		wasGuarded = newPrefixSet(previous.listDiscardedPrefixes()).members
+		wasGuarded = previous.newDiscardedSet()
 	}
 	addRoute := func(prefix netip.Prefix, destination mesh.Destination) bool {
 		if isRemoteDestination(active, v.SiteID, destination) &&
-			(!active.IsPlannedDestination(destination) || wasGuarded[prefix] && !active.IsUnguarded(prefix)) {
+			(!active.IsPlannedDestination(destination) || wasGuarded.hasMember(prefix) && !active.IsUnguarded(prefix)) {
 			remote = append(remote, prefix)
 		}
 		return true
@@ -79,6 +79,7 @@ func (v Inventory) selectRemotePrefixes(active *config.Config, previous Inventor
 		return remote
 	}
 	routes := active.StaticRoutes()
+	remote = slices.Grow(remote, len(previous.Remote))
 	for _, exception := range v.listAddressSpaceExceptions(active, host) {
 		routes.Supernets(exception)(addRoute)
 		routes.Subnets(exception)(addRoute)
@@ -96,6 +97,9 @@ func (v Inventory) selectRemotePrefixes(active *config.Config, previous Inventor
 		for _, address := range []netip.Addr{netip.AddrFrom4([4]byte{firstOctet}), netip.AddrFrom16([16]byte{firstOctet})} {
 			routes.Supernets(netip.PrefixFrom(address, config.MaxDefaultRouteLength))(addRoute)
 		}
+	}
+	if len(remote) == 0 {
+		return nil // as in a file
 	}
 	return config.SortPrefixes(remote)
 }
@@ -123,7 +127,7 @@ func (v Inventory) selectAnnounceablePrefixes(active *config.Config, host *hostS
 	own := newPrefixSet(v.listOwnPrefixes())
 	for site := range active.InstalledSites() {
 		for _, prefix := range site.PermittedPrefixes {
-			if own.hasSpecificCover(prefix) && !own.members[prefix] && !local.PermitsRoute(prefix) && slices.ContainsFunc(cleartext, prefix.Overlaps) {
+			if own.hasSpecificCover(prefix) && !own.hasMember(prefix) && !local.PermitsRoute(prefix) && slices.ContainsFunc(cleartext, prefix.Overlaps) {
 				announceable = append(announceable, prefix)
 			}
 		}
@@ -174,7 +178,7 @@ func (v *Inventory) addInstalledPrefixes(k *kernel) {
 		}
 	}
 	known := newPrefixSet(v.listAllPrefixes())
-	v.Remote = config.SortPrefixes(append(v.Remote, slices.DeleteFunc(remote, func(prefix netip.Prefix) bool { return known.members[prefix] })...))
+	v.Remote = config.SortPrefixes(append(v.Remote, slices.DeleteFunc(remote, func(prefix netip.Prefix) bool { return known.hasMember(prefix) })...))
 }
 
 func (v Inventory) listOwnPrefixes() []netip.Prefix { return slices.Concat(v.Site, v.Served) }
@@ -184,17 +188,25 @@ func (v Inventory) listDiscardedPrefixes() []netip.Prefix {
 	return slices.Concat(v.Remote, v.Removed, v.Exposed)
 }
 
+// newDiscardedSet returns the set of listDiscardedPrefixes and of others.
+func (v Inventory) newDiscardedSet(others ...[]netip.Prefix) prefixSet {
+	return newPrefixSet(append(others, v.Remote, v.Removed, v.Exposed)...)
+}
+
 // listSpacePrefixes returns the prefixes of AddressSpace that need routes: a prefix of the mesh that covers one decides for all of it.
 func (v Inventory) listSpacePrefixes() []netip.Prefix {
 	if len(v.AddressSpace) == 0 {
 		return nil
 	}
-	listed := newPrefixSet(slices.Concat(v.listOwnPrefixes(), v.listDiscardedPrefixes()))
+	listed := v.newDiscardedSet(v.listOwnPrefixes())
 	return slices.DeleteFunc(slices.Clone(v.AddressSpace), listed.hasSpecificCover)
 }
 
 // listExposedPrefixes takes the value of Options.CleartextPrefixes.
 func (v Inventory) listExposedPrefixes(cleartextPrefixes map[string][]netip.Prefix) (exposed []netip.Prefix) {
+	if len(v.Absorbed) == 0 {
+		return nil
+	}
 	own, remote := newPrefixSet(v.listOwnPrefixes()), newPrefixSet(v.Remote)
 	permitted := slices.Concat(slices.Collect(maps.Values(cleartextPrefixes))...)
 	for _, prefix := range v.Absorbed {
@@ -212,7 +224,7 @@ func (v Inventory) listAllPrefixes() []netip.Prefix {
 // intersectOwnPrefixes returns the parts of prefixes that belong to the site or its services. A part may contain longer remote prefixes.
 func (v Inventory) intersectOwnPrefixes(prefixes []netip.Prefix) []netip.Prefix {
 	own, selected := newPrefixSet(v.listOwnPrefixes()), newPrefixSet(prefixes)
-	remote := newPrefixSet(append(v.listDiscardedPrefixes(), v.Announceable...))
+	remote := v.newDiscardedSet(v.Announceable)
 	return slices.DeleteFunc(append(v.listOwnPrefixes(), prefixes...), func(prefix netip.Prefix) bool {
 		return !selected.findCovering(prefix).IsValid() || own.findCovering(prefix).Bits() <= remote.findCovering(prefix).Bits()
 	})

@@ -50,7 +50,8 @@ func withKernel(deviceName string, action func(k *kernel) error) error {
 
 // applyRouting installs the rules and routes of guard. Unless it fails, k.installed is current afterwards.
 func (k *kernel) applyRouting(guard *Guard, host *hostState, segments segmentPlan) error {
-	expected := kernelState{rules: slices.Concat(segments.rules, guard.listRules()), routes: append(guard.listRoutes(host), segments.routes...)}
+	routes, exclusive := guard.planRoutes(host)
+	expected := kernelState{rules: slices.Concat(segments.rules, guard.listRules()), routes: append(routes, segments.routes...), exclusive: exclusive}
 	err := cmp.Or(k.setDeviceGroup(), applyState(k.conn, k.installed, expected))
 	k.installed = expected
 	return err

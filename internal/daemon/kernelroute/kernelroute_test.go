@@ -3,6 +3,7 @@ package kernelroute
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -265,6 +266,29 @@ func TestInstalledStateEqualsExpectedState(t *testing.T) {
 	active := setPrefixes(t, declareAddressSpace(t, configtest.New(t, 6)), "site-1", "10.0.0.0/8,198.18.0.0/16,0.0.0.0/0,::/0,fd00:1::/64")
 	installer := newTestInstaller(t, options, setPrefixes(t, active, "site-6", "10.0.6.0/24,fd00:6::/64,fd00:7::/64"))
 	installer.Reconcile()
+	checkInstalledState(t, installer)
+}
+
+// A hub with a summary has routes for every prefix, and changes only those of each edit.
+func TestEditsAtAHubWithASummaryLeaveTheExpectedState(t *testing.T) {
+	options, random := createHost(t), rand.New(rand.NewPCG(1, 2))
+	active := setPrefixes(t, declareAddressSpace(t, configtest.New(t, 6)), "site-6", "10.0.0.0/9,fd00::/16")
+	installer := installActive(t, options, active)
+	for range 40 {
+		site, prefixes := 1+random.IntN(5), []string{}
+		for _, format := range []string{"10.%d.0.0/16", "10.%d.1.0/24", "10.12%d.0.0/16", "10.20%d.0.0/16", "fd00:%d::/64"} {
+			if random.IntN(2) == 0 || len(prefixes) == 0 && strings.HasPrefix(format, "fd") {
+				prefixes = append(prefixes, fmt.Sprintf(format, site))
+			}
+		}
+		active = setPrefixes(t, active, fmt.Sprint("site-", site), strings.Join(prefixes, ","))
+		installer.GuardVersion(active)
+		checkInstalledState(t, installer)
+	}
+}
+
+func checkInstalledState(t *testing.T, installer *Installer) {
+	t.Helper()
 	installed, err := readKernelState(installer.conn)
 	if err != nil {
 		t.Fatal(err)
@@ -274,7 +298,7 @@ func TestInstalledStateEqualsExpectedState(t *testing.T) {
 		for _, rule := range state.rules {
 			lines = append(lines, fmt.Sprint(rule))
 		}
-		for _, route := range state.routes {
+		for _, route := range state.listRoutesExcept(exclusiveRoutes{}) {
 			lines = append(lines, fmt.Sprint(route))
 		}
 		return slices.Sorted(slices.Values(lines))
@@ -293,7 +317,9 @@ func FuzzParseGuard(f *testing.F) {
 			return
 		}
 		guard.listRules()
-		for _, route := range guard.listRoutes(newHostState(newHostReading(nil, nil, "device"), Options{}, nil, nil, guard)) {
+		var state kernelState
+		state.routes, state.exclusive = guard.planRoutes(newHostState(newHostReading(nil, nil, "device"), Options{}, nil, nil, guard))
+		for _, route := range state.listRoutesExcept(exclusiveRoutes{}) {
 			if !route.Prefix.IsValid() {
 				t.Errorf("route %+v has an invalid prefix", route)
 			}

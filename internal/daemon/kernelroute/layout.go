@@ -67,9 +67,10 @@ var linkLocalPrefix = netip.MustParsePrefix("fe80::/10")
 
 // listRules returns the rules with the exemptions first, so that adding them in order never blocks the underlay.
 func (g *Guard) listRules() (rules []rtnl.Rule) {
-	prefixes := slices.Concat(g.Inventory.AddressSpace, g.Inventory.listAllPrefixes())
+	v := &g.Inventory
 	for _, family := range []rtnl.Family{rtnl.IPv4, rtnl.IPv6} {
-		if !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return rtnl.GetFamily(prefix) == family }) {
+		if !containsPrefix(func(prefix netip.Prefix) bool { return rtnl.GetFamily(prefix) == family },
+			v.AddressSpace, v.Site, v.Served, v.Remote, v.Removed, v.Absorbed) {
 			continue
 		}
 		all := slices.Concat([]rtnl.Rule{{Priority: priorityEnd}}, g.listExemptions(), g.listLookups(family))
@@ -118,7 +119,7 @@ func (g *Guard) listExemptions() (rules []rtnl.Rule) {
 // local prefixes of such a range, because the earlier tables have taken its other packets. A local prefix that only a default route
 // contains has no entry: its packets follow the host's own rules, and only the filter keeps them off the uplinks.
 func (g *Guard) findLocalRanges() map[netip.Prefix]netip.Prefix {
-	guarded := newPrefixSet(slices.Concat(g.Inventory.AddressSpace, g.Inventory.listOwnPrefixes(), g.Inventory.listDiscardedPrefixes()))
+	guarded := g.Inventory.newDiscardedSet(g.Inventory.AddressSpace, g.Inventory.listOwnPrefixes())
 	ranges := make(map[netip.Prefix]netip.Prefix)
 	for _, local := range g.Local {
 		for prefix := range guarded.iterateCovering(local.Prefix) {
@@ -144,11 +145,11 @@ func (g *Guard) listLocalLookups() (rules []rtnl.Rule) {
 		})
 	}
 	// The kernel repeats a failed IPv6 lookup with a source address. That can be an uplink's, which priorityFromUplink would exempt.
-	underlay, remote := slices.Concat(g.Shared, g.SharedLocal, g.Underlay.Subnets), config.SortPrefixes(g.Inventory.listDiscardedPrefixes())
+	underlay := slices.Concat(g.Shared, g.SharedLocal, g.Underlay.Subnets)
 	for _, prefix := range config.SubtractPrefixes(slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute), nil) {
-		index, _ := slices.BinarySearchFunc(remote, prefix, netip.Prefix.Compare)
-		containsRemote := index < len(remote) && prefix.Contains(remote[index].Addr())
-		if prefix.Addr().Is6() && !containsRemote && !slices.ContainsFunc(underlay, prefix.Overlaps) {
+		isWithin := func(other netip.Prefix) bool { return other.Bits() >= prefix.Bits() && prefix.Contains(other.Addr()) }
+		if prefix.Addr().Is6() && !containsPrefix(isWithin, g.Inventory.Remote, g.Inventory.Removed, g.Inventory.Exposed) &&
+			!slices.ContainsFunc(underlay, prefix.Overlaps) {
 			rules = append(rules, rtnl.Rule{Priority: priorityUplinkInterface, InputInterface: hostInterface, To: prefix, Goto: priorityLocalRoute})
 			rules = g.appendLearnedLookup(rules, rtnl.Rule{Priority: priorityTunnelPort, InputInterface: hostInterface, To: prefix})
 		}
@@ -180,7 +181,7 @@ func (g *Guard) listLookups(family rtnl.Family) []rtnl.Rule {
 	isFamilyDefault := func(prefix netip.Prefix) bool {
 		return config.IsDefaultRoute(prefix) && rtnl.GetFamily(prefix) == family
 	}
-	if !slices.ContainsFunc(g.Inventory.listDiscardedPrefixes(), isFamilyDefault) {
+	if !containsPrefix(isFamilyDefault, g.Inventory.Remote, g.Inventory.Removed, g.Inventory.Exposed) {
 		return rules
 	}
 	for _, prefix := range g.Inventory.listOwnPrefixes() {
@@ -202,36 +203,44 @@ func (g *Guard) listLookups(family rtnl.Family) []rtnl.Rule {
 // groupRemotePrefixes returns the address space and the remote and the removed prefixes by table.
 func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
 	groups, shared := map[uint32][]netip.Prefix{sharedTable: g.Inventory.listSpacePrefixes()}, newPrefixSet(g.Shared)
-	for _, prefix := range g.Inventory.listDiscardedPrefixes() {
-		table := uint32(exclusiveTable)
-		if config.IsDefaultRoute(prefix) {
-			table = defaultTable
-		} else if shared.members[prefix] {
-			table = sharedTable
+	groups[exclusiveTable] = slices.DeleteFunc(g.Inventory.listDiscardedPrefixes(), func(prefix netip.Prefix) bool {
+		switch {
+		case config.IsDefaultRoute(prefix):
+			groups[defaultTable] = append(groups[defaultTable], prefix)
+		case shared.hasMember(prefix):
+			groups[sharedTable] = append(groups[sharedTable], prefix)
+		default:
+			return false
 		}
-		groups[table] = append(groups[table], prefix)
-	}
+		return true
+	})
 	return groups
 }
 
-// listRoutes returns the routes of g, and the routes to the device if host has one that is up.
-func (g *Guard) listRoutes(host *hostState) []rtnl.Route {
-	routes := g.listLocalRoutes(host)
+// planRoutes returns the routes of g, and the routes to the device if host has one that is up.
+func (g *Guard) planRoutes(host *hostState) (routes []rtnl.Route, exclusive exclusiveRoutes) {
+	routes = g.listLocalRoutes(host)
 	bypassing := slices.Concat(g.Inventory.listOwnPrefixes(), g.SpaceResolvers, []netip.Prefix{linkLocalPrefix})
 	for _, local := range g.Local {
 		bypassing = append(bypassing, local.Prefix)
 	}
 	bypassing = config.SortPrefixes(bypassing)
 	remote, space, targets := newPrefixSet(g.Inventory.Remote), newPrefixSet(g.Inventory.listSpacePrefixes()), g.selectRouteTargets(host)
+	exclusive = exclusiveRoutes{prefixes: make([]netip.Prefix, 0, len(g.Inventory.Remote)), targets: targets}
+	withoutDevice := newPrefixSet(g.Inventory.Removed, g.Inventory.Exposed)
 	for table, prefixes := range g.groupRemotePrefixes() {
 		// Unlike an unreachable route, a blackhole lets a connection attempt during a restart succeed on its retry.
 		for _, prefix := range prefixes {
+			if table == exclusiveTable && !withoutDevice.hasMember(prefix) {
+				exclusive.prefixes = append(exclusive.prefixes, prefix)
+				continue
+			}
 			blackhole := rtnl.Route{Table: table, Prefix: prefix, Metric: discardMetric, Type: rtnl.RouteBlackhole}
-			if space.members[prefix] {
+			if space.hasMember(prefix) {
 				blackhole.Metric = spaceDiscardMetric
 			}
 			routes = append(routes, blackhole)
-			if targets != nil && (remote.members[prefix] || space.members[prefix]) {
+			if targets != nil && (remote.hasMember(prefix) || space.hasMember(prefix)) {
 				routes = append(routes, targets[rtnl.GetFamily(prefix)].NewRoute(rtnl.RouteClass{Table: table, Metric: deviceMetric}, prefix))
 			}
 		}
@@ -245,7 +254,8 @@ func (g *Guard) listRoutes(host *hostState) []rtnl.Route {
 	for index := range routes {
 		routes[index].Protocol = routeProtocol
 	}
-	return routes
+	exclusive.prefixes = config.SortPrefixes(exclusive.prefixes)
+	return routes, exclusive
 }
 
 // listLocalRoutes returns the routes of localTable.

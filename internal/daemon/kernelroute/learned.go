@@ -76,7 +76,7 @@ func (p learnedPlan) IteratePrefixes(yield func(netip.Prefix) bool) {
 			if !yield(prefix) {
 				return
 			}
-		} else if p.local.members[prefix] {
+		} else if p.local.hasMember(prefix) {
 			outermost = prefix
 			for within := range p.routes.IterateWithin(prefix) {
 				if !yield(within) {

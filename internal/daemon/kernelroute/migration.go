@@ -78,7 +78,7 @@ func (h *hostState) findSiteLinks(previous *Guard) map[int]bool {
 		}
 	}
 	isOnSiteSubnet := len(isSiteLink) > 0
-	for prefix := range own.members {
+	for _, prefix := range slices.Concat(own.runs...) {
 		if route, _ := h.lookupRoute(prefix); !config.IsDefaultRoute(route.Prefix) {
 			markLinks(route, route.Prefix == prefix || !isOnSiteSubnet)
 		}

@@ -214,7 +214,7 @@ func (p *segmentPlanner) addMaskingTables(guard *Guard) {
 	}
 	addLongerRoutes := func(table tableBuilder, masked prefixSet) {
 		for prefix := range host.bestRoutes {
-			if !masked.members[prefix] && masked.findCovering(prefix).IsValid() {
+			if !masked.hasMember(prefix) && masked.findCovering(prefix).IsValid() {
 				table.addRoute(rtnl.Route{Prefix: prefix, Metric: throwMetric, Type: rtnl.RouteThrow})
 			}
 		}

@@ -60,6 +60,10 @@ func startManySegments(tb testing.TB) (m *testMesh, client, server segmentHost) 
 	client, server = m.client.addSegmentHost(lastName), m.server.addSegmentHost(lastName)
 	m.startDaemons()
 	m.waitForPing(client.namespace, serverIPv4)
+	for _, site := range []*testSite{m.client, m.server} {
+		m.runCommand(site, "status --wait 30s")
+		site.waitUntilIdle()
+	}
 	return m, client, server
 }
 
