@@ -134,3 +134,36 @@ The rate of yielding now falls with a queue below 100 ms, to 0.3 of its value. S
 Yielding at 0.3 of the rate for any queue, alone, took seed 2 from 30.7% to 13.6% and from 1.33% to 0.85%, and changed nothing in seed 4. The overload lasts as long or longer (22 s for 14 s in seed 6), because rate control then holds the large trunk at its capacity.
 
 New flows still follow the hub's queue reports and no grant. In these runs the overflow came from moves, so a request for each placement was not built.
+
+## Admitting what is known to be spare
+
+With [standbys](standby.md), the busiest trunk needed four rounds of about 200 ms. The median flow is among the last interactive ones, so it needed nearly all of those in the first round: a fifth of the lost load.
+An even split would have overloaded the small trunk, half of whose room goes to flows between branches, which no grant governs.
+
+The hub already had the answer, and discarded it. At 3,000 gateways the flows of a healthy second move the small trunk's delay by 0.005 ms for each Mbit/s, and the large one's by under 0.001.
+Over changes of 400 ms, with an assumed noise of 0.05 ms, the first slope was about two standard errors, so the first round was blind. Over 1 s, with less assumed noise, it is four to ten.
+
+Simulated: `veltora` with 3,000 gateways, seed 2, the 3 s after the midwest `mpls` trunk fails.
+
+| | Recovery p50 / p99, ms | Priorities 2 and 3, p99 | Overload, ms | Avoidable flow-seconds |
+|---|--:|--:|--:|--:|
+| Before | 256 / 671 | 271 | 0 | 3,309 |
+| Changes over 1 s, a window of the load that adds 1 ms, and tripling in each round | 54 / 3,000 | 132 | 550 | 2,776 |
+| **The same without tripling, and divided by the squares of the slopes** (`5039894f`) | 54 / 474 | 126 | 0 | 1,902 |
+
+The second row gave the small trunk a second window before its queue showed the first, whose feedback takes 250 to 300 ms at that size. It was not committed.
+The 1 ms suits a queue that grows like the lab's. A queue that shows nothing until it is full has no significant slope, and keeps the small windows. Beside one that has, it may get a quarter of the hub's load, but only of interactive flows.
+At 100 gateways the slopes of a healthy second are noise, and the bound shrinks the window with them.
+
+Two smaller faults showed on the way. A group that moves to its standby counts twice for a tick, which the ramp took for room. And a request that crossed the hub's notice took a window for flows that already had copies (`763731e3`).
+
+**New flows.** Where capacity is short, most avoidable time came seconds after the failover: both queues had grown alike, so new flows took the lower cost, and overflowed the small trunk. The report now adds
+what 4% more load would cause (`86a3e388`). At scale 0.03 with `--hub-load 3000`, in the 13 s after the fault:
+
+| Seeds 2 to 12 | Avoidable flow-seconds | Overload, s |
+|---|---|--:|
+| Before | 980, 124, 1,287, 276, 115, 255 | 16.8 |
+| After | 870, 79, 799, 169, 80, 292 | 13.6 |
+
+On whole runs of `main-job` at that scale it gained on seeds 2 and 4, and lost on seed 6, whose demand exceeds the capacity (0.51% to 1.29%).
+Withdrawing copies from a growing queue was not built: the flows follow their copies within 100 to 200 ms, before the queue shows.

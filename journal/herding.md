@@ -101,16 +101,7 @@ mean p99 differed by 28 ± 43 ms (standard error). It does shorten `overload_ms`
 
 A hub now does hand them out, on request: see [grants](grants.md).
 
-## An open regression in the suite's `herd`
+## A regression in the suite's `herd`
 
-With path groups, the family `herd` has 1.8 to 2.1 times the saved baseline's avoidable time at 40 gateways and three tuning seeds. **It was not fixed, and the cause is not traced.**
-
-| Known, all simulated | |
-|---|---|
-| It is one seed | Seed 4 had 0.94% at `fa605a05` and 7.2% a few commits later, while the other five tuning seeds fell or stayed. Three reporting seeds have 0.57%, against 0.97% for release 0.3 |
-| It is rate limits | 2,124 of its 2,384 avoidable flow-seconds, nearly all of bulk flows that do not adapt, evenly from the fault to the end of the run |
-| The seed is near its capacity | In an earlier run its bulk flows were limited even before the fault |
-| Ratios to the baseline with `--hub-load 0` | 2.06 with everything, 3.8 without standbys, 0.52 without rate control, and 0.74 without redundancy |
-
-The likely mechanism: the copies of critical flows, which no limit touches, fill a trunk that barely suffices. After one overflow with loss all classes yield, and lasting congestion spares them again at only 3% a second.
-Groups then cannot move within their dwell time. Next to try: pausing precautionary copies on a path whose other flows are limited.
+With path groups, the family `herd` had 1.8 to 2.1 times the saved baseline's avoidable time, all of it rate limits in seed 4. It was 0.52 times without rate control and 0.74 without redundancy,
+so the guess was that copies filled a trunk which barely sufficed. No trunk was full: [background loss kept the limits of one brief overload alive](false-rate-limits.md).

@@ -7,7 +7,7 @@
 [Where the time goes](where-the-time-goes.md) has the figures of `main-job` at 3,000 gateways. While the model let a hub resend without the real forwarder's limit, seed 101 had 0.099% of avoidable time, and recovered from the busiest trunk in 212 ms (p99 637).
 A flow that its copies keep within its SLA is in no percentile.
 
-**What stands in the way.**
+**What stood in the way** then. [Grants](grants.md#admitting-what-is-known-to-be-spare) and [the change of site](site-change.md) have since been shortened.
 
 - *The busiest trunk.* Its load nearly equals what the other two can spare, and the hub does not know how that divides. It admits a window, waits about 150 ms for the queues to respond, and needs
   four such rounds, of which the interactive flows take two or three. Only a capacity that is known beforehand would save them.
@@ -44,8 +44,7 @@ Downloads also stall for 240 to 370 ms between the failures, behind the lines' 2
 `hard-failure` fell from 0.74 to 0.35, `second-fault` from 2.8 to 1.6, `triple-failure` from 1.4 to 0.55, and `flapping` from 0.24 to 0.08.
 On four seeds of `bufferbloat`, `hidden-policer` and `futile-degradation`, where no path dies, metered data rose from 14 to 20 MB a run, and the critical score by a factor of 1.5 [0.9, 3.1].
 In the one run that was examined, the cause was more moves, and not the copies.
-With `--hub-load 0` and three seeds, `bufferbloat` has 1.8 times the avoidable time of the suite's previous baseline, and 1.1 times without standbys. That regression is open.
-A deep queue may pass for a silence, whose tests then end in a move, but this is untested.
+With `--hub-load 0` and three seeds, `bufferbloat` has 1.8 times the avoidable time of the suite's previous baseline, and 1.1 times without standbys. The cause was [full buffers that rate control did not notice](false-rate-limits.md).
 
 ## Decisions
 

@@ -14,7 +14,7 @@ Trials with real packets showed four faults of release 0.3. Selection compared a
 | The wired line fails for 8 s in every 45 | The default flow paused 2.8 s in 7 of 8 later outages | Of four outages, only the first and the third paused it |
 | A NAT with a full table, and an outage of 14 s | Resumed after 7.7 to 9.7 s | After 2.9 s |
 
-The first row misses its target of 6 Mbit/s from 45 to 60 s after the throttling, because the one return falls into that time.
+The first row missed its target of 6 Mbit/s from 45 to 60 s after the throttling, until [the return was tested first](#testing-the-idle-line).
 The new figures are one run each: seven or eight gateways in network namespaces, with several such meshes on five cores of a virtual AMD EPYC.
 
 ## Choices
@@ -37,9 +37,21 @@ Without the rule for loss, a download left the lossy line only by the drift to a
 A client that declares 200 Mbit/s found no line with 1.5 times that to spare, and never moved. Comparing proportional shares took `elastic_goodput_ratio` in `bufferbloat` from 0.79 to 0.83,
 and critical time from 0.55% to 0.46% (simulated, 40 gateways, eight tuning seeds). Two of those seeds stay at 0.50 and 0.70.
 
+## Testing the idle line
+
+The return to a throttled line is now preceded by a test (`b18dbf38`). With real packets, one run each, a running download had 10.9 Mbit/s from 45 to 60 s after the throttling, and an upload 10.4, against 0.9 before.
+
+| Option | |
+|---|---|
+| **Padding at the transfer's rate, until the deliveries lag** | Two messages, and no state at the peer. A failed test overloads the line for about 300 ms, and is repeated after 1 to 8 minutes |
+| Copies of the transfer on a standby | It would use up the one replacement of a standby that P5 allows in 30 s |
+| Moving, with the former path as a paused second one | The way back would be no change by the letter of P5, but a user would see two within seconds |
+
+Only a transfer that has moved before is tested, so the spreading of parallel transfers takes no longer.
+
 ## What stands in the way
 
-- A transfer tries the throttled line again for 30 s: once before its hold, and whenever that ends. Only a fresh measurement of the idle line's capacity, by padded probes, would end that.
+- A token bucket whose burst exceeds the test, about 2.5 MB, passes it. The transfer then tries the line for 30 s, and is held afterwards.
 - A new transfer starts on the lowest cost, and needs 3 to 5 s to leave a throttled line.
 - A Flow API client declares its rates, so a throttled line looks full only if they reach 60% of its stated capacity. The simulator's flows are such clients, so the suite does not test the rest.
 - After a port trial, only a peer's next probe shows that the former port works, so that case is close to its 3 s.
