@@ -1,0 +1,66 @@
+# A lost host as a fault in the ground truth
+
+## Problem
+
+A run on 1,000 machines is to have some of them destroyed, cut off and powered down, at times that the lab is not told. Any lost host voided the run:
+its records went with it, and so did the packets that it forwarded in the grid and the link states that it passed down the tree.
+The modelled data packets of its gateways kept arriving, because a receiver draws them from the sender's last schedule.
+
+## Options
+
+| Question | Rejected | Chosen (`72fa9064`) |
+|---|---|---|
+| What the ground truth says | The whole outage as a disturbance: every check near it would be undecided, and none could pass or fail | An event, like those of the scenario |
+| When it ends | When packets flow again: that differs for each pair of hosts, by up to TCP's backoff | Host 0 declares the outage, and all hosts enforce it until host 0 ends it. The end is exact |
+| When it begins | At the notice: a correct failover before it would break P5 | At the last sign of life. The time until the notice is a `client` disturbance, which only makes a failed check undecided |
+| Records | On each host's disk, fetched later: a destroyed host has none, and P4 needs the deliveries at a relay | Sent to host 0 every 200 ms. A dead gateway counts as stopped at its last records |
+| Link loads | Up the tree: a lost parent loses changes, and the error stays for the rest of the run | On the same reliable stream as the records. Above 128 hosts they are up to 200 ms late |
+| Hosts that forward | Only spare machines forward: four cannot carry 600,000 packets a second. Or only hosts that forward nothing may fail | A sender avoids a neighbor after 0.6 s of silence, and records what it had written to it as lost |
+
+Silence is counted in ticks of a host's own monitor, so its own stall accuses nobody. Host 0 stops counting while a quarter of all hosts are late.
+A false outage costs little: it becomes a true partition of about a second.
+
+## Rehearsals
+
+`combined-faults`, real processes, each host in its own network namespace on one bridge, on five cores (12 hosts) or ten (72, as a grid). Faults were SIGKILL and the removal of a bridge port,
+so no unsynced write was lost. One run each; these are all. None was valid. In each, every injected time lay within the interval that the lab stated, to the 0.05 s of the script's own clock.
+
+| Hosts, gateways | Faults of hosts | Violations | Cause |
+|---|--:|--:|---|
+| 12, 70 | 7 | 21 | 19 requests that were pending when their client died had not been aborted. 2 of `dwell`: the late schedule, below |
+| 12, 70 | 8 | 1 | Host 0's time for a fault, below |
+| 72, 101 | 6 | 0, conclusive | |
+| 72, 115 | 13, of which three hit replicas' hosts, and five hosts were cut off together | 0, conclusive | No check was undecided |
+
+A silent host was noticed 0.74 to 0.9 s after the fault, and one whose connection was reset within 0.15 s.
+
+## Three false violations that late hosts could always cause
+
+- **A late schedule hid later packets** (`c0069379`). If the end of a fast flow reached the receiver late, it had drawn packets that were never sent. They stood for the sender's next ones,
+  so a thin flow on that path seemed to lose everything, for many times as long as the delay. The gateway then rightly left a working path within its dwell time.
+- **The history had host 0's time for each fault** (`5766f9d2`). Host 0 healed a split 58 ms late, under the 100 ms from which a lag is recorded, and a placement on another host fell in between. It now has the scheduled time.
+- **The second pass matched the wrong check** (`ff4f249b`). A check that failed only with the disturbances confirmed one of the same flow, 62 s away, that passed with them.
+
+The violations of `dwell` in [earlier runs](hub-threads.md) on many machines may have included the first kind. That was not traced: their histories were not kept.
+
+## Judging
+
+Host 0 had taken over five minutes for `main-job-busy`. A simulated history did not show why. An overloaded run of 190 processes on 24 hosts, with 788,000 disturbances, did:
+`service_affinity` took 85% of the time, to trace some 200 paths for each move through thousands of disturbances. `pathmesh-lab check`, 8 threads on a busy machine, one run each; the reports are identical.
+
+| Change | History | Before | After |
+|---|---|--:|--:|
+| Timelines without queue delays for what reads only delivery, a tree for ranges, no trace if no path existed (`a6d21be3`, not measured apart) | Simulated, 1.0 million flows: CPU time without reading | about 70 s | 41 s |
+| Stop at the first paths that show a violation, and skip all if an end was blocked (`08ad7b3e`) | The overloaded run: time of the checks | 69.5 s | 8 s |
+
+The verdict is now logged before the figures: after 2.2 s of 8 for that million flows. After a run the heap may grow by 60% and no longer by 400%, which for 5 million flows would have exceeded 32 GB.
+
+## The metric with standbys and repair
+
+Histories of 0.3 (`ea1317e`) and of `f894c6d8` were judged again with the model of repair: `trunk-failure`, `light-loss`, `last-uplink` and `dark-datacenter`, simulated, `--scale 0.015 --seed 101`.
+Of 29,000 values in the reports of 0.3, one differs: `availability` counts 8,622 checks instead of 8,614. All 40,000 of `f894c6d8` are equal.
+So the credit for standbys and for repair changes no figure of a run that has none.
+
+## Not done
+
+The load of a dead host's flows stays on the links. A host that is lost before the run begins stops it. One machine cannot hold 1,000 hosts, so the root's load there, about 5,000 frames a second each way, is computed and not measured.
