@@ -62,6 +62,8 @@ type StreamOptions struct {
 	SupportsSecondPath bool
 	// SupportsStandby declares that the data plane obeys the Standbys of each response. It needs SupportsSecondPath, and reports of counters.
 	SupportsStandby bool
+	// SupportsRepair declares that the data plane obeys the Repairs of each response. It needs SupportsStandby.
+	SupportsRepair bool
 }
 
 // OpenFlowStreamWithOptions starts a stream that lasts until Close is called or ctx ends.
@@ -72,6 +74,7 @@ func (c *Client) OpenFlowStreamWithOptions(ctx context.Context, options StreamOp
 	if err == nil {
 		err = stream.Send(&pathmeshv1.StreamFlowsRequest{
 			IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath, SupportsStandby: options.SupportsStandby,
+			SupportsRepair: options.SupportsRepair,
 		})
 		if errors.Is(err, io.EOF) {
 			unread, err = stream.Receive() // Receive returns the cause of a failed Send.

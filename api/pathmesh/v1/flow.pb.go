@@ -1740,6 +1740,159 @@ func (x *PathStandbys) GetStandbys() []*Standby {
 	return nil
 }
 
+// How to repair the loss of the packets that the data plane sends on one path. It replaces the path's previous message, and holds until
+// the next or the end of the stream. It applies to the flows whose first path it is. One with copies on a second path sends no parity.
+type PathRepair struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Path        *Path                  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	RoundTripNs int64                  `protobuf:"varint,2,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	// No policy has more than one. Empty when the repair ends.
+	Methods       []*RepairMethod `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathRepair) Reset() {
+	*x = PathRepair{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathRepair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathRepair) ProtoMessage() {}
+
+func (x *PathRepair) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathRepair.ProtoReflect.Descriptor instead.
+func (*PathRepair) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PathRepair) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathRepair) GetRoundTripNs() int64 {
+	if x != nil {
+		return x.RoundTripNs
+	}
+	return 0
+}
+
+func (x *PathRepair) GetMethods() []*RepairMethod {
+	if x != nil {
+		return x.Methods
+	}
+	return nil
+}
+
+type RepairMethod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The policies whose flows use the method, in ascending order.
+	PolicyIds []uint32 `protobuf:"varint,1,rep,packed,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
+	// The age up to which a packet is retransmitted on request. 0 means no retransmission.
+	MaxDelayNs int64 `protobuf:"varint,2,opt,name=max_delay_ns,json=maxDelayNs,proto3" json:"max_delay_ns,omitempty"`
+	// The longest time from a packet to its parity, or to the next packet that would reveal its loss.
+	MaxWaitNs int64 `protobuf:"varint,3,opt,name=max_wait_ns,json=maxWaitNs,proto3" json:"max_wait_ns,omitempty"`
+	// The highest number of packets that share one parity packet. 0 means no parity, and 1 a copy.
+	ParityGroupSize uint32 `protobuf:"varint,4,opt,name=parity_group_size,json=parityGroupSize,proto3" json:"parity_group_size,omitempty"`
+	// How often each parity packet, request and retransmission is sent.
+	CopyCount uint32 `protobuf:"varint,5,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	// The receiver may hold a packet until the previous one of its flow has been repaired.
+	KeepsOrder    bool `protobuf:"varint,6,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairMethod) Reset() {
+	*x = RepairMethod{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairMethod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairMethod) ProtoMessage() {}
+
+func (x *RepairMethod) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairMethod.ProtoReflect.Descriptor instead.
+func (*RepairMethod) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RepairMethod) GetPolicyIds() []uint32 {
+	if x != nil {
+		return x.PolicyIds
+	}
+	return nil
+}
+
+func (x *RepairMethod) GetMaxDelayNs() int64 {
+	if x != nil {
+		return x.MaxDelayNs
+	}
+	return 0
+}
+
+func (x *RepairMethod) GetMaxWaitNs() int64 {
+	if x != nil {
+		return x.MaxWaitNs
+	}
+	return 0
+}
+
+func (x *RepairMethod) GetParityGroupSize() uint32 {
+	if x != nil {
+		return x.ParityGroupSize
+	}
+	return 0
+}
+
+func (x *RepairMethod) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *RepairMethod) GetKeepsOrder() bool {
+	if x != nil {
+		return x.KeepsOrder
+	}
+	return false
+}
+
 // A tunnel that carries a copy of each packet that some flows send. The original still takes the flow's own path.
 type Standby struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1755,7 +1908,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1920,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1933,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Standby) GetPath() *Path {
@@ -1817,13 +1970,16 @@ type StreamFlowsRequest struct {
 	// Declares, until the stream ends, that the data plane obeys PathStandbys. It takes
 	// effect together with supports_second_path, while this stream reports the counters.
 	SupportsStandby bool `protobuf:"varint,4,opt,name=supports_standby,json=supportsStandby,proto3" json:"supports_standby,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Declares, until the stream ends, that the data plane obeys PathRepair, and restores what its peers repair.
+	// It takes effect together with supports_standby.
+	SupportsRepair bool `protobuf:"varint,5,opt,name=supports_repair,json=supportsRepair,proto3" json:"supports_repair,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamFlowsRequest) Reset() {
 	*x = StreamFlowsRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1991,7 @@ func (x *StreamFlowsRequest) String() string {
 func (*StreamFlowsRequest) ProtoMessage() {}
 
 func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2004,7 @@ func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamFlowsRequest) GetCommands() []*FlowCommand {
@@ -1879,6 +2035,13 @@ func (x *StreamFlowsRequest) GetSupportsStandby() bool {
 	return false
 }
 
+func (x *StreamFlowsRequest) GetSupportsRepair() bool {
+	if x != nil {
+		return x.SupportsRepair
+	}
+	return false
+}
+
 // The first response is sent once the subscription is active, and may be empty.
 type StreamFlowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1893,14 +2056,16 @@ type StreamFlowsResponse struct {
 	// Only for the stream that reports counters, in the order in which they took effect.
 	RateLimits []*PathRateLimits `protobuf:"bytes,5,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	// Likewise, and only with supports_standby.
-	Standbys      []*PathStandbys `protobuf:"bytes,6,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	Standbys []*PathStandbys `protobuf:"bytes,6,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// Likewise, and only with supports_repair.
+	Repairs       []*PathRepair `protobuf:"bytes,7,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamFlowsResponse) Reset() {
 	*x = StreamFlowsResponse{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2077,7 @@ func (x *StreamFlowsResponse) String() string {
 func (*StreamFlowsResponse) ProtoMessage() {}
 
 func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2090,7 @@ func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamFlowsResponse) GetEvents() []*FlowEvent {
@@ -1970,6 +2135,13 @@ func (x *StreamFlowsResponse) GetStandbys() []*PathStandbys {
 	return nil
 }
 
+func (x *StreamFlowsResponse) GetRepairs() []*PathRepair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
 // A command failed and changed nothing. The stream continues.
 type FlowCommandError struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1983,7 +2155,7 @@ type FlowCommandError struct {
 
 func (x *FlowCommandError) Reset() {
 	*x = FlowCommandError{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2167,7 @@ func (x *FlowCommandError) String() string {
 func (*FlowCommandError) ProtoMessage() {}
 
 func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2180,7 @@ func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCommandError.ProtoReflect.Descriptor instead.
 func (*FlowCommandError) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{25}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FlowCommandError) GetRequestId() uint64 {
@@ -2045,7 +2217,7 @@ type AppliedVersion struct {
 
 func (x *AppliedVersion) Reset() {
 	*x = AppliedVersion{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2229,7 @@ func (x *AppliedVersion) String() string {
 func (*AppliedVersion) ProtoMessage() {}
 
 func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2242,7 @@ func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedVersion.ProtoReflect.Descriptor instead.
 func (*AppliedVersion) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{26}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AppliedVersion) GetVersion() uint64 {
@@ -2228,17 +2400,34 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"limits_bps\x18\x02 \x03(\x04R\tlimitsBps\"g\n" +
 	"\fPathStandbys\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x120\n" +
-	"\bstandbys\x18\x02 \x03(\v2\x14.pathmesh.v1.StandbyR\bstandbys\"}\n" +
+	"\bstandbys\x18\x02 \x03(\v2\x14.pathmesh.v1.StandbyR\bstandbys\"\x8c\x01\n" +
+	"\n" +
+	"PathRepair\x12%\n" +
+	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\"\n" +
+	"\rround_trip_ns\x18\x02 \x01(\x03R\vroundTripNs\x123\n" +
+	"\amethods\x18\x03 \x03(\v2\x19.pathmesh.v1.RepairMethodR\amethods\"\xdb\x01\n" +
+	"\fRepairMethod\x12\x1d\n" +
+	"\n" +
+	"policy_ids\x18\x01 \x03(\rR\tpolicyIds\x12 \n" +
+	"\fmax_delay_ns\x18\x02 \x01(\x03R\n" +
+	"maxDelayNs\x12\x1e\n" +
+	"\vmax_wait_ns\x18\x03 \x01(\x03R\tmaxWaitNs\x12*\n" +
+	"\x11parity_group_size\x18\x04 \x01(\rR\x0fparityGroupSize\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x05 \x01(\rR\tcopyCount\x12\x1f\n" +
+	"\vkeeps_order\x18\x06 \x01(\bR\n" +
+	"keepsOrder\"}\n" +
 	"\aStandby\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x1d\n" +
 	"\n" +
 	"policy_ids\x18\x02 \x03(\rR\tpolicyIds\x12,\n" +
-	"\x12resend_boottime_ns\x18\x03 \x01(\x03R\x10resendBoottimeNs\"\xd2\x01\n" +
+	"\x12resend_boottime_ns\x18\x03 \x01(\x03R\x10resendBoottimeNs\"\xfb\x01\n" +
 	"\x12StreamFlowsRequest\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.pathmesh.v1.FlowCommandR\bcommands\x12)\n" +
 	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\x120\n" +
 	"\x14supports_second_path\x18\x03 \x01(\bR\x12supportsSecondPath\x12)\n" +
-	"\x10supports_standby\x18\x04 \x01(\bR\x0fsupportsStandby\"\xe1\x02\n" +
+	"\x10supports_standby\x18\x04 \x01(\bR\x0fsupportsStandby\x12'\n" +
+	"\x0fsupports_repair\x18\x05 \x01(\bR\x0esupportsRepair\"\x94\x03\n" +
 	"\x13StreamFlowsResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\x125\n" +
 	"\x06errors\x18\x02 \x03(\v2\x1d.pathmesh.v1.FlowCommandErrorR\x06errors\x127\n" +
@@ -2246,7 +2435,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\apadding\x18\x04 \x03(\v2\x1b.pathmesh.v1.PaddingRequestR\apadding\x12<\n" +
 	"\vrate_limits\x18\x05 \x03(\v2\x1b.pathmesh.v1.PathRateLimitsR\n" +
 	"rateLimits\x125\n" +
-	"\bstandbys\x18\x06 \x03(\v2\x19.pathmesh.v1.PathStandbysR\bstandbys\"_\n" +
+	"\bstandbys\x18\x06 \x03(\v2\x19.pathmesh.v1.PathStandbysR\bstandbys\x121\n" +
+	"\arepairs\x18\a \x03(\v2\x17.pathmesh.v1.PathRepairR\arepairs\"_\n" +
 	"\x10FlowCommandError\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2290,7 +2480,7 @@ func file_pathmesh_v1_flow_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_flow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(FlowEventKind)(0),            // 0: pathmesh.v1.FlowEventKind
 	(*FiveTuple)(nil),             // 1: pathmesh.v1.FiveTuple
@@ -2315,13 +2505,15 @@ var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(*PaddingRequest)(nil),        // 20: pathmesh.v1.PaddingRequest
 	(*PathRateLimits)(nil),        // 21: pathmesh.v1.PathRateLimits
 	(*PathStandbys)(nil),          // 22: pathmesh.v1.PathStandbys
-	(*Standby)(nil),               // 23: pathmesh.v1.Standby
-	(*StreamFlowsRequest)(nil),    // 24: pathmesh.v1.StreamFlowsRequest
-	(*StreamFlowsResponse)(nil),   // 25: pathmesh.v1.StreamFlowsResponse
-	(*FlowCommandError)(nil),      // 26: pathmesh.v1.FlowCommandError
-	(*AppliedVersion)(nil),        // 27: pathmesh.v1.AppliedVersion
-	(*CopyCounters)(nil),          // 28: pathmesh.v1.CopyCounters
-	(*Path)(nil),                  // 29: pathmesh.v1.Path
+	(*PathRepair)(nil),            // 23: pathmesh.v1.PathRepair
+	(*RepairMethod)(nil),          // 24: pathmesh.v1.RepairMethod
+	(*Standby)(nil),               // 25: pathmesh.v1.Standby
+	(*StreamFlowsRequest)(nil),    // 26: pathmesh.v1.StreamFlowsRequest
+	(*StreamFlowsResponse)(nil),   // 27: pathmesh.v1.StreamFlowsResponse
+	(*FlowCommandError)(nil),      // 28: pathmesh.v1.FlowCommandError
+	(*AppliedVersion)(nil),        // 29: pathmesh.v1.AppliedVersion
+	(*CopyCounters)(nil),          // 30: pathmesh.v1.CopyCounters
+	(*Path)(nil),                  // 31: pathmesh.v1.Path
 }
 var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	1,  // 0: pathmesh.v1.OpenFlowRequest.tuple:type_name -> pathmesh.v1.FiveTuple
@@ -2329,13 +2521,13 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	8,  // 2: pathmesh.v1.SetFlowRateResponse.flow:type_name -> pathmesh.v1.Flow
 	1,  // 3: pathmesh.v1.Flow.tuple:type_name -> pathmesh.v1.FiveTuple
 	9,  // 4: pathmesh.v1.Flow.decision:type_name -> pathmesh.v1.Decision
-	28, // 5: pathmesh.v1.Flow.copies:type_name -> pathmesh.v1.CopyCounters
-	29, // 6: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
-	29, // 7: pathmesh.v1.Decision.second_path:type_name -> pathmesh.v1.Path
+	30, // 5: pathmesh.v1.Flow.copies:type_name -> pathmesh.v1.CopyCounters
+	31, // 6: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
+	31, // 7: pathmesh.v1.Decision.second_path:type_name -> pathmesh.v1.Path
 	0,  // 8: pathmesh.v1.FlowEvent.kind:type_name -> pathmesh.v1.FlowEventKind
 	8,  // 9: pathmesh.v1.FlowEvent.flow:type_name -> pathmesh.v1.Flow
-	29, // 10: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
-	29, // 11: pathmesh.v1.FlowEvent.previous_second_path:type_name -> pathmesh.v1.Path
+	31, // 10: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
+	31, // 11: pathmesh.v1.FlowEvent.previous_second_path:type_name -> pathmesh.v1.Path
 	8,  // 12: pathmesh.v1.ListFlowsResponse.flows:type_name -> pathmesh.v1.Flow
 	10, // 13: pathmesh.v1.WatchFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
 	2,  // 14: pathmesh.v1.FlowCommand.open:type_name -> pathmesh.v1.OpenFlowRequest
@@ -2344,38 +2536,41 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	18, // 17: pathmesh.v1.FlowCommand.report_counters:type_name -> pathmesh.v1.ReportCountersRequest
 	16, // 18: pathmesh.v1.FlowCommand.report_copies:type_name -> pathmesh.v1.ReportCopiesRequest
 	17, // 19: pathmesh.v1.ReportCopiesRequest.flows:type_name -> pathmesh.v1.FlowCopies
-	28, // 20: pathmesh.v1.FlowCopies.increments:type_name -> pathmesh.v1.CopyCounters
+	30, // 20: pathmesh.v1.FlowCopies.increments:type_name -> pathmesh.v1.CopyCounters
 	19, // 21: pathmesh.v1.ReportCountersRequest.paths:type_name -> pathmesh.v1.PathCounters
-	29, // 22: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
-	29, // 23: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
-	29, // 24: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
-	29, // 25: pathmesh.v1.PathStandbys.path:type_name -> pathmesh.v1.Path
-	23, // 26: pathmesh.v1.PathStandbys.standbys:type_name -> pathmesh.v1.Standby
-	29, // 27: pathmesh.v1.Standby.path:type_name -> pathmesh.v1.Path
-	15, // 28: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
-	10, // 29: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
-	26, // 30: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
-	27, // 31: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
-	20, // 32: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
-	21, // 33: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
-	22, // 34: pathmesh.v1.StreamFlowsResponse.standbys:type_name -> pathmesh.v1.PathStandbys
-	2,  // 35: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
-	4,  // 36: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
-	6,  // 37: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
-	11, // 38: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
-	13, // 39: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
-	24, // 40: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
-	3,  // 41: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
-	5,  // 42: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
-	7,  // 43: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
-	12, // 44: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
-	14, // 45: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
-	25, // 46: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
-	41, // [41:47] is the sub-list for method output_type
-	35, // [35:41] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 22: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
+	31, // 23: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
+	31, // 24: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
+	31, // 25: pathmesh.v1.PathStandbys.path:type_name -> pathmesh.v1.Path
+	25, // 26: pathmesh.v1.PathStandbys.standbys:type_name -> pathmesh.v1.Standby
+	31, // 27: pathmesh.v1.PathRepair.path:type_name -> pathmesh.v1.Path
+	24, // 28: pathmesh.v1.PathRepair.methods:type_name -> pathmesh.v1.RepairMethod
+	31, // 29: pathmesh.v1.Standby.path:type_name -> pathmesh.v1.Path
+	15, // 30: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
+	10, // 31: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
+	28, // 32: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
+	29, // 33: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
+	20, // 34: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
+	21, // 35: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
+	22, // 36: pathmesh.v1.StreamFlowsResponse.standbys:type_name -> pathmesh.v1.PathStandbys
+	23, // 37: pathmesh.v1.StreamFlowsResponse.repairs:type_name -> pathmesh.v1.PathRepair
+	2,  // 38: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
+	4,  // 39: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
+	6,  // 40: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
+	11, // 41: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
+	13, // 42: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
+	26, // 43: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
+	3,  // 44: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
+	5,  // 45: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
+	7,  // 46: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
+	12, // 47: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
+	14, // 48: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
+	27, // 49: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
+	44, // [44:50] is the sub-list for method output_type
+	38, // [38:44] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_flow_proto_init() }
@@ -2397,7 +2592,7 @@ func file_pathmesh_v1_flow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_flow_proto_rawDesc), len(file_pathmesh_v1_flow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,7 +10,7 @@ import (
 func (s *Shard) newRepairController() *repair.Controller {
 	return repair.New(repair.Options{
 		Config: s.set.options.Config, Probes: s.probes, Peers: s.transport, DescribeLoss: s.rates.DescribeLoss, ReserveRate: s.reserveRepairRate,
-		MeasureRates: func(path mesh.Path) repair.Rates { return (*dispatcher)(s).MeasureLoad(path).UncopiedRates },
+		MeasureRates: func(path mesh.Path) repair.Rates { return (*dispatcher)(s).MeasureLoad(path).Rates },
 	})
 }
 
@@ -34,6 +34,14 @@ func (s *Set) SetLossRepairer(repairer mesh.LossRepairer) {
 func (s *Set) GetRepairPlan(path mesh.Path) (plan *mesh.RepairPlan) {
 	s.readShard(path.Site, func(shard *Shard) { plan = shard.repairs.GetPlan(path) })
 	return plan
+}
+
+// GetRepairRate returns an estimate of the rate of the repair on a local uplink, in each direction. The shards must be locked.
+func (s *Set) GetRepairRate(uplink mesh.UplinkIndex) (rate units.Rate) {
+	for _, shard := range s.shards {
+		rate += shard.repairs.SumRates()[uplink]
+	}
+	return rate
 }
 
 // CountRepairedPaths returns the number of paths on which the local site repairs loss.

@@ -62,6 +62,7 @@ func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 			Random:           c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
 			OnLimitChange: func(change shaping.LimitChange) { c.links.addLimitChange(change) },
 			OnStandbyLoad: func(load shaping.FlowLoad) { c.links.addFlowLoad(load) }, OnStandbyChange: site.recorder.RecordStandbyChange,
+			OnRepairChange: site.recorder.RecordRepairChange,
 		}, 0)
 	}
 	return d
@@ -191,6 +192,27 @@ func (d *modelledDataPlane) setStandbysLocked(s *site, message *pathmeshv1.PathS
 		}
 		if hasPath(c.scenario.Topology, s.spec.ID, path) {
 			c.links.addLoad(loadUpdate{controlBytes: plane.SetStandbys(c.Now(), clock.Read(), path, standbys)})
+		}
+	})
+}
+
+// setRepairPlanLocked obeys a gateway's repair. It ignores a path to a site that an operator added.
+func (d *modelledDataPlane) setRepairPlanLocked(s *site, message *pathmeshv1.PathRepair) {
+	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+		var plan *mesh.RepairPlan
+		if len(message.Methods) > 0 {
+			plan = &mesh.RepairPlan{RoundTrip: time.Duration(message.RoundTripNs), Methods: map[uint32]mesh.RepairMethod{}}
+		}
+		for _, method := range message.Methods {
+			for _, policyID := range method.PolicyIds {
+				plan.Methods[policyID] = mesh.RepairMethod{
+					MaxDelay: time.Duration(method.MaxDelayNs), MaxWait: time.Duration(method.MaxWaitNs),
+					ParityGroupSize: uint8(method.ParityGroupSize), CopyCount: uint8(method.CopyCount), KeepsOrder: method.KeepsOrder,
+				}
+			}
+		}
+		if path := decodePath(message.Path); hasPath(d.cluster.scenario.Topology, s.spec.ID, path) {
+			plane.SetRepairPlan(d.cluster.Now(), path, plan)
 		}
 	})
 }

@@ -102,6 +102,9 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 	for _, standbys := range response.Standbys {
 		c.dataModel.setStandbysLocked(site, standbys)
 	}
+	for _, repair := range response.Repairs {
+		c.dataModel.setRepairPlanLocked(site, repair)
+	}
 	for _, failure := range response.Errors {
 		if failure.RequestId == countersRequestID {
 			return fmt.Errorf("report the data plane's counters (an older gateway needs --data-plane none): %s", failure.Message)

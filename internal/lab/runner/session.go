@@ -96,7 +96,7 @@ func (s *session) connectStream() (*client.FlowStream, *pathmeshv1.StreamFlowsRe
 		}
 		stream, err := s.client.OpenFlowStreamWithOptions(s.ctx, client.StreamOptions{
 			IncludeExisting: true, SupportsSecondPath: !s.site.cluster.options.Gateways.DisabledFeatures.Contains(history.FeatureRedundancy),
-			SupportsStandby: true,
+			SupportsStandby: true, SupportsRepair: true,
 		})
 		if err != nil {
 			continue

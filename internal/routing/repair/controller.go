@@ -41,7 +41,7 @@ type Options struct {
 	DescribeLoss func(now mesh.Time, path mesh.Path) ratecontrol.LossCause
 	// ReserveRate reports whether a local uplink has room for rate more.
 	ReserveRate func(now mesh.Time, uplink mesh.UplinkIndex, rate units.Rate) bool
-	// MeasureRates returns those of the flows whose first path is path, and that send no copies on a second path.
+	// MeasureRates returns those of the flows on path.
 	MeasureRates func(path mesh.Path) Rates
 }
 

@@ -30,6 +30,7 @@ type heldGrant struct {
 	monitor    *probe.Monitor
 	expiryTime mesh.Time
 	conditions conditions
+	rate       units.Rate       // an estimate of the repair's
 	plan       *mesh.RepairPlan // as the data plane has it
 }
 
@@ -55,7 +56,8 @@ func (c *Controller) HandleGrant(now, arrivalTime mesh.Time, path mesh.Path, mes
 
 // applyGrant passes the plan for the present conditions of held to the data plane.
 func (c *Controller) applyGrant(now mesh.Time, held *heldGrant) {
-	held.conditions = c.measureConditions(now, held)
+	rates := c.options.MeasureRates(held.monitor.Path)
+	held.conditions, held.rate = c.measureConditions(now, held, &rates), estimateAddedRate(rates, held.RepairGrant)
 	plan, isCached := c.plans[held.conditions]
 	if !isCached {
 		if len(c.plans) >= maxCachedPlanCount {
@@ -71,7 +73,7 @@ func (c *Controller) applyGrant(now mesh.Time, held *heldGrant) {
 }
 
 // measureConditions returns the zero value if the path may have no repair.
-func (c *Controller) measureConditions(now mesh.Time, held *heldGrant) conditions {
+func (c *Controller) measureConditions(now mesh.Time, held *heldGrant, rates *Rates) conditions {
 	monitor := held.monitor
 	isOverBudget := monitor.MeteredCount > 0 && c.options.Probes.GetCopyState(monitor) == mesh.CopiesRefused
 	estimate := monitor.Estimate(now)
@@ -85,7 +87,7 @@ func (c *Controller) measureConditions(now mesh.Time, held *heldGrant) condition
 	if previous := held.conditions.roundTrip; previous > next.roundTrip && float64(previous) < 1.01*roundTripStep*float64(next.roundTrip) {
 		next.roundTrip = previous
 	}
-	for priority, rate := range c.options.MeasureRates(monitor.Path) {
+	for priority, rate := range rates {
 		isCritical := priority <= policy.LowestCriticalPriority
 		if held.Level >= wire.RepairRetransmission || isCritical || rate <= maxLightRate {
 			next.retransmitted = next.retransmitted.With(priority)
@@ -126,6 +128,16 @@ func (c *Controller) GetPlan(path mesh.Path) *mesh.RepairPlan {
 		return held.plan
 	}
 	return nil
+}
+
+// SumRates returns an estimate of the rate of the repair that each local uplink sends.
+func (c *Controller) SumRates() (rates [mesh.MaxUplinks]units.Rate) {
+	for _, held := range c.grants {
+		if held.plan != nil {
+			rates[held.monitor.Path.Local] += held.rate
+		}
+	}
+	return rates
 }
 
 // CountPlans returns the number of paths that have a plan.

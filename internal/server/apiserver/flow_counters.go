@@ -55,6 +55,7 @@ type externalDataPlane struct {
 	padding      []paddingRequest
 	rateLimits   []pathRateLimits
 	standbys     []pathStandbys
+	repairs      []pathRepair
 }
 
 // decodeReading validates a report that arrived at now.
@@ -194,12 +195,12 @@ func (d *externalDataPlane) flushRequests() {
 	defer d.mutex.RUnlock()
 	d.requestMutex.Lock()
 	defer d.requestMutex.Unlock()
-	if d.reporter != nil && len(d.padding)+len(d.rateLimits)+len(d.standbys) > 0 {
+	if d.reporter != nil && len(d.padding)+len(d.rateLimits)+len(d.standbys)+len(d.repairs) > 0 {
 		batch := d.reporter.getOpenBatch()
 		batch.padding, batch.rateLimits = append(batch.padding, d.padding...), append(batch.rateLimits, d.rateLimits...)
-		batch.standbys = append(batch.standbys, d.standbys...)
+		batch.standbys, batch.repairs = append(batch.standbys, d.standbys...), append(batch.repairs, d.repairs...)
 	}
-	d.padding, d.rateLimits, d.standbys = nil, nil, nil
+	d.padding, d.rateLimits, d.standbys, d.repairs = nil, nil, nil, nil
 }
 
 // selectAttachment returns nil unless the counts are fresh.
@@ -209,6 +210,8 @@ func (d *externalDataPlane) selectAttachment(now mesh.Time) mesh.DataPlane {
 	switch {
 	case d.readTime == 0 || now.Sub(d.readTime) > maxReadingAge:
 		return nil
+	case d.reporter.supportsStandby && d.reporter.supportsRepair:
+		return externalLossRepairer{externalStandbyCopier{d}}
 	case d.reporter.supportsStandby:
 		return externalStandbyCopier{d}
 	}

@@ -71,3 +71,42 @@ func TestReportingStreamGetsAStandbyForASilenceAndThenItsEnd(t *testing.T) {
 		t.Errorf("standby %v, expected another path, policy %d and a resend", standby, flow.PolicyId)
 	}
 }
+
+func TestReportingStreamGetsTheRepairOfALossyPath(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 5, policy.Spec{Name: "session", Priority: new(3)})
+	options := client.StreamOptions{SupportsSecondPath: true, SupportsStandby: true, SupportsRepair: true}
+	sender, receiver := openRecordedStreamWithOptions(t, gateways[0], options), openRecordedStreamWithOptions(t, gateways[1], options)
+	sender.sendCommands(client.NewOpenCommand(1, &pathmeshv1.OpenFlowRequest{Policy: "session", Site: gateways[1].Site.Name, RateBps: 64_000}))
+	flow := sender.receiveEvent(kindDecided).Flow
+	returnPath := receiver.receiveEvent(kindBound).Flow.Decision.Path
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var reporters sync.WaitGroup
+	defer reporters.Wait()
+	defer cancel()
+	for stream, path := range map[*recordedStream]*pathmeshv1.Path{sender: flow.Decision.Path, receiver: returnPath} {
+		reporters.Go(func() {
+			for counters := (&pathmeshv1.PathCounters{Path: path}); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				now := int64(clock.Read())
+				counters.Sent, counters.Received, counters.Expected, counters.ArrivalBoottimeNs = counters.Sent+20, counters.Received+19, counters.Expected+20, now
+				if stream.Send(client.NewReportCountersCommands(0, now, []*pathmeshv1.PathCounters{counters})...) != nil {
+					return
+				}
+			}
+		})
+	}
+	for {
+		response, err := sender.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, repair := range response.Repairs {
+			if proto.Equal(repair.Path, flow.Decision.Path) && slices.ContainsFunc(repair.Methods, func(method *pathmeshv1.RepairMethod) bool {
+				return method.MaxDelayNs > 0 && slices.Contains(method.PolicyIds, flow.PolicyId)
+			}) {
+				return
+			}
+		}
+	}
+}

@@ -112,6 +112,9 @@ func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubsc
 		if len(commands) > maxCommandsPerRequest {
 			return newInvalidArgumentf("the request has %d commands, expected at most %d", len(commands), maxCommandsPerRequest)
 		}
+		if request.GetSupportsRepair() {
+			s.dataPlane.declareRepairSupport(subscriber)
+		}
 		if request.GetSupportsStandby() {
 			s.dataPlane.declareStandbySupport(subscriber)
 		}

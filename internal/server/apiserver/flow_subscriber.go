@@ -33,11 +33,12 @@ type flowBatch struct {
 	padding       []paddingRequest
 	rateLimits    []pathRateLimits
 	standbys      []pathStandbys
+	repairs       []pathRepair
 }
 
 // getWeight returns the batch's contribution to the backlog.
 func (b *flowBatch) getWeight() int64 {
-	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding) + len(b.rateLimits) + len(b.standbys))
+	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding) + len(b.rateLimits) + len(b.standbys) + len(b.repairs))
 }
 
 func (b *flowBatch) isFull() bool {
@@ -66,7 +67,7 @@ type flowSubscriber struct {
 	closingFlow      flow.ID // the flow that the subscriber's own command is closing
 	holderState
 
-	hasEnded, supportsStandby bool // guarded by externalDataPlane.mutex
+	hasEnded, supportsStandby, supportsRepair bool // guarded by externalDataPlane.mutex
 
 	mutex        sync.Mutex
 	readyBatches []*flowBatch
@@ -224,7 +225,7 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 		batch.notifications = append(batch.notifications, next.notifications...)
 		batch.errors, batch.versions = append(batch.errors, next.errors...), append(batch.versions, next.versions...)
 		batch.padding, batch.rateLimits = append(batch.padding, next.padding...), append(batch.rateLimits, next.rateLimits...)
-		batch.standbys = append(batch.standbys, next.standbys...)
+		batch.standbys, batch.repairs = append(batch.standbys, next.standbys...), append(batch.repairs, next.repairs...)
 		takenCount++
 	}
 	s.backlog.Add(int64(1 - takenCount))
@@ -280,7 +281,7 @@ func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFl
 	return send(&pathmeshv1.StreamFlowsResponse{
 		Events: names.encodeFlowEvents(*storage, batch.notifications), Errors: batch.errors, Versions: batch.versions,
 		Padding: names.encodePadding(batch.padding), RateLimits: names.encodeRateLimits(batch.rateLimits),
-		Standbys: names.encodeStandbys(batch.standbys),
+		Standbys: names.encodeStandbys(batch.standbys), Repairs: names.encodeRepairs(batch.repairs),
 	})
 }
 
