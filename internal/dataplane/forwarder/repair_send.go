@@ -38,6 +38,8 @@ func (t *transmitter) wrapPayload(label *scheduler.Label, payload []byte) []byte
 	if method.IsZero() || len(payload)+2*repair.Overhead > maxFragmentedSize {
 		return payload
 	}
+	// A later acknowledgment replaces a lost one. Holding it would stall the transfer, and then release a burst.
+	method.KeepsOrder = method.KeepsOrder && !isPureAcknowledgment(payload[label.HeaderSize:])
 	outerDSCP := t.dscps.getOuterClass(label.Route.Priority, label.TrafficClass).DSCP()
 	key := outboundKey{label.Route.Path, outerDSCP, label.Route.IsCritical(), t.hop.PeerBootNonce}
 	stream := t.repairStream
@@ -57,6 +59,12 @@ func (t *transmitter) wrapPayload(label *scheduler.Label, payload []byte) []byte
 	t.repairBuffer = stream.sender.AppendPacket(now, t.repairBuffer[:0], payload, label.FlowID, method, t.repairPlan.RoundTrip)
 	stream.armBy(now, stream.sender.NextDeadline())
 	return t.repairBuffer
+}
+
+func isPureAcknowledgment(packet []byte) bool {
+	const maxSize = 128 // of the IP and TCP headers, with options
+	var header ippacket.Header
+	return len(packet) <= maxSize && header.Parse(packet) && header.TCPFlags&ippacket.FlagACK != 0 && header.TCPNextSequence == header.TCPSequence
 }
 
 // ensureOutbound returns nil if the budget has no room for a new stream. first is the label of the packet that starts it.

@@ -19,8 +19,6 @@ const (
 	expiryInterval = 250 * time.Millisecond
 	// flowSlotCount flows of a stream are kept in order independently. Flows that share a slot also wait for each other's packets.
 	flowSlotCount = 128
-	// maxHoldTime is the least retransmission timeout of TCP, beyond which a hold gains nothing.
-	maxHoldTime = 200 * time.Millisecond
 	// senderSize is about the memory of a Sender without stored packets.
 	senderSize = 4 << 10
 )
@@ -34,7 +32,7 @@ type Sender struct {
 	nextSequence int64
 	sendTime     mesh.Time // of the latest packet
 	roundTrip    time.Duration
-	// flowSequences holds, by flow hash, the low bits of one more than the number of the flow's latest packet.
+	// flowSequences holds, by flow hash, the low bits of one more than the number of the flow's latest packet that keeps its order.
 	flowSequences [flowSlotCount]uint32
 
 	retained   []retainedPacket // in order of sequence
@@ -100,7 +98,9 @@ func (s *Sender) AppendPacket(now mesh.Time, buffer, payload []byte, flowID uint
 	if distance := uint32(sequence) + 1 - *flowSequence; method.KeepsOrder && *flowSequence != 0 && distance <= maxDistance {
 		header.distance, holdTime = uint16(distance), selectHoldTime(method, roundTrip)
 	}
-	*flowSequence = uint32(sequence) + 1
+	if method.KeepsOrder {
+		*flowSequence = uint32(sequence) + 1
+	}
 	if method.MaxDelay > 0 {
 		s.requestCount.update(now, now.Add(method.MaxDelay), method.CopyCount, method.CopyCount >= s.requestCount.value)
 		s.markerInterval.update(now, now.Add(mesh.RepairMarkerCount*method.MaxWait), method.MaxWait, method.MaxWait <= s.markerInterval.value)
@@ -121,13 +121,13 @@ func (s *Sender) AppendPacket(now mesh.Time, buffer, payload []byte, flowID uint
 	return buffer
 }
 
-// selectHoldTime allows for the parity and for all requests, but delays no packet by more than a retransmission may.
+// selectHoldTime allows for the parity and for two requests, but delays no packet by more than a retransmission may.
+// Behind a growing queue the retransmissions come later than that. TCP then sees the loss, and slows down before the buffer is full.
 func selectHoldTime(method mesh.RepairMethod, roundTrip time.Duration) time.Duration {
 	if method.MaxDelay == 0 {
 		return method.MaxWait + timeUnit
 	}
-	retryInterval := mesh.GetRepairRetryInterval(roundTrip)
-	return min(method.MaxDelay, mesh.MaxRepairRequestCount*retryInterval, max(maxHoldTime, 2*retryInterval))
+	return min(method.MaxDelay, 2*mesh.GetRepairRetryInterval(roundTrip)+timeUnit)
 }
 
 func (s *Sender) appendHeader(now mesh.Time, buffer []byte, kind byte, sequence int64, holdTime time.Duration) []byte {
@@ -196,7 +196,7 @@ func (s *Sender) HandleRequest(now mesh.Time, request Request, send func(payload
 				continue
 			}
 			packet.retransmissionTime, packet.requestCount = now, packet.requestCount+1
-			holdTime := min(packet.expiryTime.Sub(now), maxHoldTime)
+			holdTime := min(packet.expiryTime.Sub(now), mesh.GetRepairRetryInterval(s.roundTrip)+timeUnit)
 			s.buffer = append(s.appendHeader(now, s.buffer[:0], kindRetransmission, packet.sequence, holdTime), packet.body...)
 			s.sendBuffer(packet.copyCount, send)
 		}

@@ -32,7 +32,8 @@ const (
 	queueEchoDuration = 500 * time.Millisecond
 	// Loss beyond randomLossMargin times the random loss may have a policer as its cause.
 	randomLossMargin = 1.5
-	// Congestion withdraws the grant for congestionPause, and for overflowPause if it may explain all of the loss.
+	// Congestion withdraws the grant for congestionPause. If it may explain all of the loss, that lasts for overflowPause,
+	// or until the line has shown loss of its own.
 	congestionPause, overflowPause = time.Second, 5 * time.Second
 	// Beyond maxLoss no method meets an SLA, and the likeliest cause is an overload that rate control cannot relieve.
 	maxLoss = 0.45
@@ -72,7 +73,7 @@ type episode struct {
 	onsetCount lossCount
 	groupLoss  float64 // the lower bound of the path's estimate
 
-	burstEndTime, queueEndTime, congestionEndTime mesh.Time
+	burstEndTime, queueEndTime, congestionEndTime, overflowEndTime mesh.Time
 	// randomLoss is what rate control last found to be random. It outlasts the verdict, which is tested again every few minutes.
 	randomLoss float64
 
@@ -184,8 +185,10 @@ func (e *episode) applyCause(now mesh.Time, cause ratecontrol.LossCause) {
 	if cause.IsPoliced {
 		e.randomLoss = 0
 	}
-	if cause.IsPoliced || cause.HasQueue && !e.isLossKnown() || max(cause.RandomLoss, e.groupLoss, e.quiet.getBound(-1)) > maxLoss {
+	if cause.IsPoliced || max(cause.RandomLoss, e.groupLoss, e.quiet.getBound(-1)) > maxLoss {
 		e.pauseGrant(now, congestionPause)
+	} else if (cause.HasQueue || now < e.overflowEndTime) && !e.isLossKnown() {
+		e.pauseGrant(now, queueEchoDuration)
 	}
 }
 
@@ -224,7 +227,8 @@ func (e *episode) addQueuedSample(now mesh.Time, sample *mesh.DataSample) {
 	case sample.LostCount <= 0:
 	case !e.isLossKnown(): // A thin path shows its queue late, so the earlier losses were probably the queue's too.
 		e.quiet, e.randomLoss = lossCount{}, 0
-		e.pauseGrant(now, overflowPause)
+		e.overflowEndTime = now.Add(overflowPause)
+		e.pauseGrant(now, congestionPause)
 	case e.queued.getBound(-1) > e.quiet.getBound(1):
 		e.pauseGrant(now, congestionPause)
 	case now >= e.congestionEndTime:

@@ -87,6 +87,9 @@ func (c *Controller) measureConditions(now mesh.Time, held *heldGrant, rates *Ra
 	if previous := held.conditions.roundTrip; previous > next.roundTrip && float64(previous) < 1.01*roundTripStep*float64(next.roundTrip) {
 		next.roundTrip = previous
 	}
+	if previous := held.conditions.roundTrip; previous != 0 && held.Level == wire.RepairRetransmission {
+		next.roundTrip = min(next.roundTrip, previous) // The receiver's hold must not grow with the queue.
+	}
 	for priority, rate := range rates {
 		isCritical := priority <= policy.LowestCriticalPriority
 		if held.Level >= wire.RepairRetransmission || isCritical || rate <= maxLightRate {
