@@ -36,11 +36,17 @@ func (s *StatusService) ExplainFlow(
 	if request.GetRequest() == nil {
 		breakoutFlow = findBreakoutFlow(s.host.Breakout, flow.ID(request.GetFlowId()))
 	}
+	var forwardedKey *flow.TupleKey
+	if breakoutFlow == nil {
+		if forwardedKey, err = s.findForwardedKey(ctx, request); err != nil {
+			return nil, err
+		}
+	}
 	err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		if response = s.explainBreakout(g, request.GetRequest(), breakoutFlow); response != nil {
 			return nil
 		}
-		subject, err := s.resolveExplainSubject(g, request)
+		subject, err := s.resolveExplainSubject(g, request, forwardedKey)
 		if err != nil {
 			return err
 		}
@@ -63,8 +69,36 @@ func (s *StatusService) ExplainFlow(
 	return response, err
 }
 
-func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest) (explainSubject, error) {
+// findForwardedKey returns the tuple of the forwarder's flow whose ID request has, or nil. That ID is a hash of the tuple,
+// so it takes a scan, which yields the loop after each batch.
+func (s *StatusService) findForwardedKey(ctx context.Context, request *pathmeshv1.ExplainFlowRequest) (key *flow.TupleKey, err error) {
+	id := flow.ID(request.GetFlowId())
+	for cursor, isDone := 0, id == 0; !isDone && err == nil; {
+		err = callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
+			if isDone = g.Flows().Find(id) != nil; isDone {
+				return nil
+			}
+			cursor = g.Flows().Scan(cursor, func(entry *flow.Flow) bool {
+				if info := entry.Info(); info.ID == id && !info.Inbound {
+					key = new(info.Tuple)
+				}
+				return key == nil
+			})
+			isDone = cursor == 0 || key != nil
+			return nil
+		})
+	}
+	return key, err
+}
+
+// resolveExplainSubject takes the result of findForwardedKey.
+func (s *StatusService) resolveExplainSubject(
+	g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest, forwardedKey *flow.TupleKey,
+) (explainSubject, error) {
 	liveFlow := g.Flows().Find(flow.ID(request.GetFlowId()))
+	if forwardedKey != nil {
+		liveFlow = g.Flows().FindByKey(*forwardedKey)
+	}
 	if request.GetRequest() != nil {
 		described, err := resolveOpenRequest(g, s.localSite, request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
 		if err != nil {

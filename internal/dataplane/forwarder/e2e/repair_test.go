@@ -53,7 +53,7 @@ func TestCallOnALossyLineIsRepairedAndTheLossStaysVisible(t *testing.T) {
 	waitUntil(t, "the repair and the path's own loss in the flow's explanation", func() bool {
 		flow := m.client.listFlows("voice")[0]
 		explanation, err := m.client.connectAPI().Status.ExplainFlow(t.Context(), &pathmeshv1.ExplainFlowRequest{
-			Subject: &pathmeshv1.ExplainFlowRequest_Request{Request: &pathmeshv1.OpenFlowRequest{Tuple: flow.Tuple}},
+			Subject: &pathmeshv1.ExplainFlowRequest_FlowId{FlowId: flow.Id},
 		})
 		return err == nil && flow.Repair != "" && explanation.Flow.Repair != "" && slices.ContainsFunc(explanation.Candidates, func(c *pathmeshv1.Candidate) bool {
 			return c.Current && c.Status.GetMeasurements().GetLossPercent() > 2
