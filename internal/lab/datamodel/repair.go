@@ -97,7 +97,9 @@ func (p *Plane) endRepairs(now time.Duration) {
 // adaptRepairLoads lets the load of retransmissions follow the true loss of their paths.
 func (p *Plane) adaptRepairLoads() {
 	p.repairedStreams = slices.DeleteFunc(p.repairedStreams, func(s *stream) bool {
-		p.updateRepairLoad(s)
+		if len(s.outbound.flowIDs) > 0 || s.outbound.repair.load != 0 {
+			p.updateRepairLoad(s)
+		}
 		s.outbound.repair.isListed = s.outbound.repair.plan != nil
 		return !s.outbound.repair.isListed
 	})

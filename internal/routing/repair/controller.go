@@ -9,6 +9,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -51,9 +52,9 @@ type Controller struct {
 	repairer mesh.LossRepairer // nil while there is none
 
 	// The slices are in order of creation, so that the messages and the data plane's calls repeat in a simulation.
-	episodeIndex map[mesh.Path]*episode
+	episodeIndex mesh.PathMap[episode]
 	episodes     []*episode
-	grantIndex   map[mesh.Path]*heldGrant
+	grantIndex   mesh.PathMap[heldGrant]
 	grants       []*heldGrant
 	// suspicionEndTimes holds, by local uplink of a branch, until when the loss of one of its paths makes all of them suspect.
 	suspicionEndTimes [mesh.MaxUplinks]mesh.Time
@@ -64,24 +65,24 @@ type Controller struct {
 
 // New returns a Controller that neither issues nor accepts grants until it has a data plane.
 func New(options Options) *Controller {
-	return &Controller{
-		options: options, episodeIndex: map[mesh.Path]*episode{}, grantIndex: map[mesh.Path]*heldGrant{},
-		plans: map[conditions]*mesh.RepairPlan{},
-	}
+	return &Controller{options: options, plans: map[conditions]*mesh.RepairPlan{}}
 }
 
 // SetDataPlane ends the repair of the previous data plane. repairer may be nil. The grants that peers hold expire by themselves.
 func (c *Controller) SetDataPlane(repairer mesh.LossRepairer) {
 	c.deleteGrants(func(*heldGrant) bool { return true })
-	clear(c.episodeIndex)
-	c.repairer, c.episodes = repairer, nil
+	c.repairer, c.episodes, c.episodeIndex = repairer, nil, mesh.PathMap[episode]{}
 }
 
 // SetConfig activates next, whose policies apply to the running repair at once. It must follow probe.Shard.SetConfig.
 func (c *Controller) SetConfig(now mesh.Time, next *config.Config) {
+	previous := c.options.Config
 	c.options.Config = next
-	clear(c.plans)
 	c.deleteGrants(func(held *heldGrant) bool { return held.monitor.IsRemoved() })
+	if len(c.plans) == 0 || slices.EqualFunc(previous.Policies.All(), next.Policies.All(), needsSameMethod) {
+		return
+	}
+	clear(c.plans)
 	for _, held := range c.grants {
 		c.applyGrant(now, held)
 	}

@@ -92,7 +92,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample *mes
 	if readsEstimate {
 		groupLoss = c.options.Probes.MonitorPath(path).Estimate(now).Lower.LossPercent / 100
 	}
-	e, isSuspect := c.episodeIndex[path], groupLoss >= onsetLoss/2 || now < c.suspicionEndTimes[path.Local]
+	e, isSuspect := c.episodeIndex.Get(path), groupLoss >= onsetLoss/2 || now < c.suspicionEndTimes[path.Local]
 	if e == nil && (isSuspect || sample.LostCount > 0) {
 		if e = c.startEpisode(now, path); e != nil {
 			e.onsetCount.expectedCount = float64(sample.ReceivedCount) * onsetDuration.Seconds() / max(sample.EndTime.Sub(sample.StartTime).Seconds(), 0.01)
@@ -120,7 +120,8 @@ func (c *Controller) startEpisode(now mesh.Time, path mesh.Path) *episode {
 		return nil
 	}
 	e := &episode{monitor: c.options.Probes.MonitorPath(path), startTime: now}
-	c.episodeIndex[path], c.episodes = e, append(c.episodes, e)
+	c.episodeIndex.Set(path, e)
+	c.episodes = append(c.episodes, e)
 	return e
 }
 
@@ -139,7 +140,7 @@ func (c *Controller) answerGrant(now mesh.Time, path mesh.Path, evidence wire.Re
 	if evidence == wire.EvidenceMeasured {
 		c.suspectUplink(now, path.Local)
 	}
-	e := c.episodeIndex[path]
+	e := c.episodeIndex.Get(path)
 	if e == nil {
 		e = c.startEpisode(now, path)
 	}
@@ -160,7 +161,7 @@ func (c *Controller) reviewEpisodes(now mesh.Time) {
 				return false
 			}
 		}
-		delete(c.episodeIndex, e.monitor.Path)
+		c.episodeIndex.Delete(e.monitor.Path)
 		return true
 	})
 }

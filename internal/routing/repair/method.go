@@ -19,6 +19,8 @@ const (
 	// minIdleWait is the shortest wait whose markers are worth their bytes on a path that is only suspect. It exceeds a call's packet interval.
 	minIdleWait = 25 * time.Millisecond
 	heavyLoss   = 0.04
+	// maxGroupSize packets share a parity packet at most. More would rarely arrive within its wait.
+	maxGroupSize = 8
 	// maxCost is the highest number of repair packets for each original.
 	maxCost = 2
 )
@@ -34,7 +36,10 @@ type conditions struct {
 
 // buildPlan returns nil if no policy has a method.
 func buildPlan(policies *policy.Set, c conditions) *mesh.RepairPlan {
-	plan := &mesh.RepairPlan{RoundTrip: c.roundTrip, Methods: map[uint32]mesh.RepairMethod{}}
+	if c == (conditions{}) {
+		return nil
+	}
+	plan := &mesh.RepairPlan{RoundTrip: c.roundTrip, Methods: make(map[uint32]mesh.RepairMethod, len(policies.All()))}
 	for _, flowPolicy := range policies.All() {
 		if method := selectMethod(flowPolicy, c); !method.IsZero() {
 			plan.Methods[uint32(flowPolicy.ID)] = method
@@ -44,6 +49,11 @@ func buildPlan(policies *policy.Set, c conditions) *mesh.RepairPlan {
 		return nil
 	}
 	return plan
+}
+
+// needsSameMethod reports whether a and b agree in all that selectMethod reads.
+func needsSameMethod(a, b *policy.Policy) bool {
+	return a == b || a.ID == b.ID && a.Priority == b.Priority && a.SLA == b.SLA && a.Repair == b.Repair
 }
 
 // outcome is the expected result of a method.
@@ -77,6 +87,9 @@ func selectMethod(flowPolicy *policy.Policy, c conditions) (selected mesh.Repair
 		if next.loss <= targetLoss && (best.loss > targetLoss || next.cost < best.cost) || best.loss > targetLoss && next.loss < best.loss/2 {
 			selected, best = method, next
 		}
+		if best.loss <= targetLoss && best.cost < 1.0/maxGroupSize { // No later method is cheaper.
+			break
+		}
 	}
 	return selected
 }
@@ -100,7 +113,7 @@ func listMethods(flowPolicy *policy.Policy, c conditions, slack time.Duration) f
 	needsParity := flowPolicy.Priority == 0 && c.coded.Contains(0) && c.loss >= 2*onsetLoss
 	parityWait := max(min(slack/2, c.roundTrip/2, maxParityWait), minWait)
 	return func(yield func(mesh.RepairMethod) bool) {
-		for _, groupSize := range [...]uint8{0, 8, 4, 2, 1} {
+		for _, groupSize := range [...]uint8{0, maxGroupSize, 4, 2, 1} {
 			if groupSize == 0 && (base.MaxDelay == 0 || needsParity) || groupSize > 0 && !c.coded.Contains(flowPolicy.Priority) {
 				continue
 			}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -18,8 +19,8 @@ const (
 	maxLightRate = 2 * units.Mbit
 	// maxGrantAge is the longest wait in a socket buffer after which a grant still describes the present.
 	maxGrantAge = 500 * time.Millisecond
-	// maxCachedPlanCount bounds the plans that paths with equal conditions share.
-	maxCachedPlanCount = 1024
+	// Paths with equal conditions share a plan. The cache holds sparePlanCount more than there are grants.
+	sparePlanCount = 2
 	// Conditions are rounded up to a power of these factors, so that few plans exist and a path's plan seldom changes.
 	lossStep, roundTripStep, jitterStep = 1.41, 1.15, 2
 )
@@ -40,14 +41,15 @@ func (c *Controller) HandleGrant(now, arrivalTime mesh.Time, path mesh.Path, mes
 	if err != nil || c.repairer == nil || grant.Level != wire.RepairNone && now.Sub(arrivalTime) > maxGrantAge {
 		return
 	}
-	held := c.grantIndex[path]
+	held := c.grantIndex.Get(path)
 	if held == nil {
 		monitor := c.options.Probes.MonitorPath(path)
 		if monitor == nil || grant.Level == wire.RepairNone {
 			return
 		}
 		held = &heldGrant{monitor: monitor}
-		c.grantIndex[path], c.grants = held, append(c.grants, held)
+		c.grantIndex.Set(path, held)
+		c.grants = append(c.grants, held)
 	}
 	held.RepairGrant, held.expiryTime = grant, arrivalTime.Add(grantLifetime)
 	c.applyGrant(now, held)
@@ -60,16 +62,20 @@ func (c *Controller) applyGrant(now mesh.Time, held *heldGrant) {
 	held.conditions, held.rate = c.measureConditions(now, held, &rates), estimateAddedRate(rates, held.RepairGrant)
 	plan, isCached := c.plans[held.conditions]
 	if !isCached {
-		if len(c.plans) >= maxCachedPlanCount {
+		if len(c.plans) >= len(c.grants)+sparePlanCount {
 			clear(c.plans)
 		}
 		plan = buildPlan(c.options.Config.Policies, held.conditions)
 		c.plans[held.conditions] = plan
 	}
-	if plan != held.plan {
+	if plan != held.plan && !isSamePlan(plan, held.plan) {
 		held.plan = plan
 		c.repairer.SetRepairPlan(held.monitor.Path, plan)
 	}
+}
+
+func isSamePlan(a, b *mesh.RepairPlan) bool {
+	return a != nil && b != nil && a.RoundTrip == b.RoundTrip && maps.Equal(a.Methods, b.Methods)
 }
 
 // measureConditions returns the zero value if the path may have no repair.
@@ -118,7 +124,7 @@ func (c *Controller) deleteGrants(hasEnded func(*heldGrant) bool) {
 		if !hasEnded(held) {
 			return false
 		}
-		if delete(c.grantIndex, held.monitor.Path); held.plan != nil {
+		if c.grantIndex.Delete(held.monitor.Path); held.plan != nil {
 			c.repairer.SetRepairPlan(held.monitor.Path, nil)
 		}
 		return true
@@ -127,7 +133,7 @@ func (c *Controller) deleteGrants(hasEnded func(*heldGrant) bool) {
 
 // GetPlan returns the plan that the data plane has for path, or nil.
 func (c *Controller) GetPlan(path mesh.Path) *mesh.RepairPlan {
-	if held := c.grantIndex[path]; held != nil {
+	if held := c.grantIndex.Get(path); held != nil {
 		return held.plan
 	}
 	return nil
