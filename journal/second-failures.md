@@ -5,7 +5,7 @@ All figures are simulated, with 40 gateways and the hub load of 3,000 unless sta
 ## Problem
 
 In the families `triple-failure` and `second-fault`, the flows that moved last had moved before. The first failure's flows left after 0.3 to 1.3 s, and those within their dwell time after 2.7 to 3.1 s.
-A standby hides that wait, but not for a flow whose only alternative is relayed, or metered at priority 4 to 7.
+A standby hid that wait, but not for a flow whose only alternative was relayed, or metered at priority 4 to 7.
 
 ## The end of a dense stream as a verdict
 
@@ -26,6 +26,21 @@ The families below were measured before it was added.
 
 The gain is small, presumably because most paths of those families carry thin streams, and one that flows have just taken has no history. The silence of all streams on a link would be as good a proof,
 and a hub sees it for its trunks. Its notice would have to keep reporting that silence for 1.1 s, which was not built.
+
+## A relayed standby
+
+If no tunnel can be the standby, a relayed path can, once it has answered during the silence. It needs no search of its own, because the owner's failover is already testing it.
+No hub sees a relay's trunks, so only priorities 0 to 3 and light loads of an unshared fault get one.
+
+| Alone | Before | After |
+|---|--:|--:|
+| All tunnels fail within the dwell time, in virtual time: no delivery for | until the verdict | 0.49 s |
+| Avoidable time, critical / all: `triple-failure`, 6 seeds | 1 | 0.95 / 0.91 |
+| `second-fault` | 1 | 1.07 / 1.00 |
+| `hard-failure` | 1 | 1.05 / 1.00 |
+| `one-way-failure` | 1 | 1.00 / 0.98 |
+
+Only the two ratios of `triple-failure` have intervals that exclude 1. Metered standbys stay limited to priorities 0 to 3, because copies of transfers would spend the day's budget in seconds.
 
 ## Testing the alternatives together
 

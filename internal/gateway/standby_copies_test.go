@@ -52,6 +52,7 @@ func newStandbyFixture(t *testing.T, modifiers ...func(*gateway.Options)) *stand
 	f := &standbyFixture{fixture: startFixture(t, configtest.New(t, 7,
 		policy.Spec{Name: "session", Priority: new(3)},
 		policy.Spec{Name: "private-session", Priority: new(3), Transports: []policy.Transport{policy.TransportPrivate}},
+		policy.Spec{Name: "direct-session", Priority: new(3), AllowRelay: new(false)},
 		policy.Spec{Name: "backup", Priority: new(policy.LowestPriority)},
 	), modifiers...)}
 	for _, node := range f.Nodes {
@@ -187,6 +188,27 @@ func TestStandbyCoversAFlowWithinItsDwellTime(t *testing.T) {
 	}
 	f.expectMoveCount(1)
 	f.RunFor(2 * time.Second)
+	f.expectMoveCount(2)
+}
+
+// The flows have moved, so they must wait for a verdict.
+func TestRelayedStandbyCoversASecondFailureIfThePolicyAllowsIt(t *testing.T) {
+	f, path := newStandbyFixture(t), mesh.Path{Site: 7, Local: isp, Remote: isp}
+	f.openStreams([]mesh.SiteID{7}, 100*units.Kbit, "session", "direct-session")
+	failUplinks(f.source, mpls)
+	f.RunFor(10 * time.Second)
+	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+	f.endStreams()
+	findStandby := func(node *gatewaytest.Node, path mesh.Path, policyName string) mesh.Path {
+		return mesh.FindStandby(f.planes[node.Site.ID-1].standbys[path], uint32(node.Config().Policies.ByName(policyName).ID)).Path
+	}
+	f.waitUntil(time.Second, "a relayed standby at both ends", func() bool {
+		standby := findStandby(f.source, path, "session")
+		return standby.IsRelayed() && findStandby(f.target, path.Reverse(6), "session") == standby.Reverse(6)
+	})
+	if standby := findStandby(f.source, path, "direct-session"); standby.Site != 0 {
+		t.Errorf("standby %+v for a policy without relays, expected none", standby)
+	}
 	f.expectMoveCount(2)
 }
 

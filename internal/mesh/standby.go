@@ -8,7 +8,7 @@ import (
 // MaxResendDuration is for how long a data plane retains the packets that it has sent, so that it can resend them on a standby.
 const MaxResendDuration = 300 * time.Millisecond
 
-// Standby is a tunnel that carries a copy of the packets that some flows send on a suspect path. It is not their path (P5).
+// Standby is a path that carries a copy of the packets that some flows send on a suspect path. It is not their path (P5).
 type Standby struct {
 	// Path may lead to another gateway of the same site. That one cannot tell a copy from its original.
 	Path Path

@@ -20,8 +20,10 @@ func getTunnelBit(tunnel mesh.Path) TunnelSet {
 	return 1 << (tunnel.Local*mesh.MaxUplinks + tunnel.Remote)
 }
 
-// Contains reports whether tunnel is in s.
-func (s TunnelSet) Contains(tunnel mesh.Path) bool { return s&getTunnelBit(tunnel) != 0 }
+// Contains reports whether path is in s. A relayed one never is.
+func (s TunnelSet) Contains(path mesh.Path) bool {
+	return !path.IsRelayed() && s&getTunnelBit(path) != 0
+}
 
 // With returns s with tunnel.
 func (s TunnelSet) With(tunnel mesh.Path) TunnelSet { return s | getTunnelBit(tunnel) }
@@ -48,7 +50,7 @@ func (s PrioritySet) With(priority int) PrioritySet { return s | 1<<priority }
 // StandbyNotice tells the other end of a path that it is suspect. It travels on another path. Its layout, with sizes in bytes:
 //
 //	type 1, flags 1, send time 3, silence 1, relay varint, uplink indexes 1, answered set 2, down set 2
-//	waiting set 1, resent set 1, set of the priorities with a standby 1; for each of those: uplink indexes 1
+//	waiting set 1, resent set 1, set of the priorities with a standby 1; for each of those: relay varint, uplink indexes 1
 //
 // Append takes it as the sender sees it, and ParseStandbyNotice returns it as the receiver does.
 type StandbyNotice struct {
@@ -69,7 +71,7 @@ type StandbyNotice struct {
 
 // StandbyChoice holds the standbys of one path.
 type StandbyChoice struct {
-	// Standbys has a tunnel for each priority whose flows are copied, and otherwise the zero Path.
+	// Standbys has a path for each priority whose flows are copied, and otherwise the zero Path.
 	Standbys [mesh.PriorityCount]mesh.Path
 	// Waiting priorities get a standby as soon as it has room. Resent priorities also send the packets of the silence again.
 	Waiting, Resent PrioritySet
@@ -92,7 +94,7 @@ func (n *StandbyNotice) Append(buffer []byte) []byte {
 	for priority, tunnel := range n.Standbys {
 		if tunnel.Site != 0 {
 			buffer[setIndex] |= 1 << priority
-			buffer = append(buffer, byte(tunnel.Local*mesh.MaxUplinks+tunnel.Remote))
+			buffer = appendFlowPath(buffer, tunnel)
 		}
 	}
 	return buffer
@@ -112,8 +114,7 @@ func ParseStandbyNotice(message []byte, sender mesh.SiteID) (StandbyNotice, erro
 	copied := PrioritySet(reader.ReadUint8())
 	for priority := range notice.Standbys {
 		if copied.Contains(priority) {
-			indexes := mesh.UplinkIndex(reader.ReadUint8())
-			notice.Standbys[priority] = mesh.Path{Site: sender, Local: indexes % mesh.MaxUplinks, Remote: indexes / mesh.MaxUplinks % mesh.MaxUplinks}
+			notice.Standbys[priority] = readFlowPath(&reader).Reverse(sender)
 			reader.failed = reader.failed || notice.Standbys[priority] == notice.Path
 		}
 	}

@@ -14,6 +14,7 @@ func newStandbyNotice(site mesh.SiteID, view func(mesh.Path) mesh.Path) StandbyN
 		IsShared: true, IsUplinkSilent: true, Answered: TunnelSet(0).With(first), Down: TunnelSet(0).With(second),
 	}
 	notice.Standbys[2], notice.Standbys[7], notice.Waiting, notice.Resent = first, second, PrioritySet(0).With(5), PrioritySet(0).With(2)
+	notice.Standbys[3] = view(mesh.Path{Site: site, Relay: 9, Local: 1, RelayOut: 3})
 	return notice
 }
 
@@ -37,8 +38,8 @@ func FuzzParseStandbyNotice(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		notice, err := ParseStandbyNotice(message, 3)
 		for _, standby := range notice.Standbys {
-			if err == nil && (standby == notice.Path || standby.IsRelayed() || max(standby.Local, standby.Remote) >= mesh.MaxUplinks) {
-				t.Errorf("standby %+v of the path %+v, expected another tunnel", standby, notice.Path)
+			if err == nil && (standby == notice.Path || max(standby.Local, standby.Remote) >= mesh.MaxUplinks) {
+				t.Errorf("standby %+v of the path %+v, expected another path", standby, notice.Path)
 			}
 		}
 	})

@@ -26,7 +26,7 @@ const (
 	lossyPercent = 2
 )
 
-// candidate is a tunnel that may be a standby now.
+// candidate is a path that may be a standby now.
 type candidate struct {
 	*probe.Monitor
 	isLossy   bool
@@ -35,6 +35,12 @@ type candidate struct {
 
 // compareClass orders candidates by what matters more than the room of their uplinks.
 func (c candidate) compareClass(other candidate) int {
+	if isRelayed := c.Path.IsRelayed(); isRelayed != other.Path.IsRelayed() {
+		if isRelayed {
+			return 1
+		}
+		return -1
+	}
 	if c.MeteredCount == other.MeteredCount && c.isLossy != other.isLossy {
 		if c.isLossy {
 			return 1
@@ -58,7 +64,7 @@ func (u use) isBinding(now mesh.Time) bool {
 // reviewCandidates lists the candidates of e, best first, and describes the tunnels for the next notice.
 //
 // A tunnel that shares no uplink with the suspect path needs only a round trip within the window (P4). One that shares
-// an uplink may share the fault, and a metered one costs money, so those need a round trip during the silence.
+// an uplink may share the fault, and a metered or relayed one costs more, so those need a round trip during the silence.
 func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
 	probes, path := c.options.Probes, e.monitor.Path
 	e.candidates, e.answered, e.down = e.candidates[:0], 0, 0
@@ -67,18 +73,20 @@ func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
 	}
 	for _, monitor := range e.monitor.Peer.Monitors() {
 		tunnel := monitor.Path
-		if monitor == e.monitor || tunnel.IsRelayed() {
+		if monitor == e.monitor {
 			continue
 		}
 		isAlive := monitor.State() == probe.StateAlive && hasRecentRoundTrip(now, monitor)
 		hasAnswered := isAlive && monitor.LastRoundTripTime() > e.SilenceTime
-		if hasAnswered {
+		switch {
+		case tunnel.IsRelayed(): // The owner's failover tests it, so both ends see its round trips.
+		case hasAnswered:
 			e.answered = e.answered.With(tunnel)
-		} else if monitor.State() >= probe.StateDown && !e.received.Answered.Contains(tunnel) {
+		case monitor.State() >= probe.StateDown && !e.received.Answered.Contains(tunnel):
 			e.down = e.down.With(tunnel)
 		}
 		isDisjoint := tunnel.Local != path.Local && tunnel.Remote != path.Remote
-		isPresumedAlive := isDisjoint && monitor.MeteredCount == 0 && isAlive && !monitor.IsOverdue(now) && !probes.CrossesSilentLink(now, monitor)
+		isPresumedAlive := isDisjoint && !monitor.IsFallback() && isAlive && !monitor.IsOverdue(now) && !probes.CrossesSilentLink(now, monitor)
 		isReportedAlive := e.received.Answered.Contains(tunnel) && now.Sub(monitor.LastArrivalTime()) < maxRoundTripAge
 		if (hasAnswered || isReportedAlive || isPresumedAlive) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
 			estimate := monitor.Estimate(now)
@@ -97,6 +105,9 @@ func hasRecentRoundTrip(now mesh.Time, monitor *probe.Monitor) bool {
 // isExcluded reports whether tunnel is down, is gone, or may carry no copies.
 func (c *Controller) isExcluded(e *episode, tunnel mesh.Path) bool {
 	monitor := c.options.Probes.MonitorPath(tunnel)
+	if monitor != nil && tunnel.IsRelayed() && monitor.State() >= probe.StateDown {
+		return true
+	}
 	return monitor == nil || (e.down | e.received.Down).Contains(tunnel) || c.options.Probes.GetCopyState(monitor) == mesh.CopiesRefused
 }
 
@@ -140,11 +151,18 @@ func (c *Controller) admitStandby(now mesh.Time, e *episode, priority int, previ
 	var uplinks mesh.UplinkSet
 	for _, next := range e.candidates {
 		if (len(eligible) == 0 || next.compareClass(eligible[0]) == 0) && (!isBound || next.Path == previous.tunnel) &&
-			len(c.policies.list(c.options.Config, priority, next.Attributes)) > 0 {
+			len(c.policies.list(c.options.Config, priority, next.Monitor)) > 0 {
 			eligible, uplinks = append(eligible, next), uplinks.With(next.Path.Local, true)
 		}
 	}
 	if len(eligible) == 0 {
+		return mesh.Path{}
+	}
+	// No hub sees the trunks of a relay, so the other flows get one only for a light load that no other site adds too.
+	if eligible[0].Path.IsRelayed() {
+		if priority <= policy.LowestInteractivePriority || !e.IsShared && e.isRateLight(priority) {
+			return eligible[0].Path
+		}
 		return mesh.Path{}
 	}
 	// As for moves, critical flows need no grant, nor does a tunnel that crosses no trunk. A hub does not see the bottleneck of a metered one.
@@ -172,11 +190,16 @@ func (c *Controller) admitStandby(now mesh.Time, e *episode, priority int, previ
 // isLightLoad reports whether the copies of priority can overload nothing that other sites need. If an
 // uplink at either end is silent as a whole, no other site has the same reason to copy.
 func (c *Controller) isLightLoad(now mesh.Time, e *episode, priority int) bool {
+	return e.isRateLight(priority) || e.received.IsUplinkSilent || c.isUplinkSilent(now, e)
+}
+
+// isRateLight reports whether the flows that are neither critical nor interactive, down to priority, are within maxUngrantedRate.
+func (e *episode) isRateLight(priority int) bool {
 	var rate units.Rate
 	for lower := policy.LowestInteractivePriority + 1; lower <= priority; lower++ {
 		rate += e.rates[lower]
 	}
-	return rate <= maxUngrantedRate || e.received.IsUplinkSilent || c.isUplinkSilent(now, e)
+	return rate <= maxUngrantedRate
 }
 
 // isUplinkSilent reports whether nothing has arrived on the local uplink of e in the second half of its silence.
@@ -192,12 +215,13 @@ func (c *Controller) testPaths(now mesh.Time, e *episode) {
 	if !leavesTests || e.monitor.LastArrivalTime() > e.startTime {
 		probes.Suspect(now, e.monitor, e.SilenceTime)
 	}
-	hasFreeCandidate := len(e.candidates) > 0 && e.candidates[0].MeteredCount == 0
+	hasFreeCandidate := len(e.candidates) > 0 && !e.candidates[0].IsFallback()
 	withholdsStandby := e.applied != e.choice.Standbys
 	e.awaitsAnswer = (len(e.candidates) == 0 || withholdsStandby) && e.rates != Rates{} && !e.isRefused
 	if e.rates == (Rates{}) || e.isRefused || leavesTests && hasFreeCandidate && !withholdsStandby {
 		return
 	}
+	c.testRelayedStandbys(now, e)
 	needsMetered := !hasFreeCandidate && slices.Max(e.rates[:policy.LowestInteractivePriority+1]) > 0
 	for tunnel, attributes := range probes.Tunnels(e.monitor.Peer.Site) {
 		isStandby := slices.Contains(e.choice.Standbys[:], tunnel)
@@ -211,24 +235,41 @@ func (c *Controller) testPaths(now mesh.Time, e *episode) {
 	}
 }
 
+// testRelayedStandbys keeps a round trip on the relayed paths that e uses or is bound to. They have no scheduled probes.
+func (c *Controller) testRelayedStandbys(now mesh.Time, e *episode) {
+	uses := c.uses[e.monitor.Path]
+	for priority, path := range e.choice.Standbys {
+		if path.Site == 0 && uses != nil && uses[priority].isBinding(now) && e.rates[priority] > 0 {
+			path = uses[priority].tunnel
+		}
+		if !path.IsRelayed() {
+			continue
+		}
+		if monitor := c.options.Probes.MonitorPath(path); monitor != nil && monitor.LastRoundTripTime() < max(e.SilenceTime, now.Add(-time.Second)) {
+			c.options.Probes.Test(now, monitor)
+		}
+	}
+}
+
 // policyIndex caches the results of list for one configuration.
 type policyIndex map[policyKey][]uint32
 
 type policyKey struct {
 	priority   int
 	transports policy.TransportSet
+	isRelayed  bool
 }
 
-// list returns the IDs of the policies with priority whose flows may be copied to a tunnel with attributes, in ascending order.
-func (x policyIndex) list(active *config.Config, priority int, attributes probe.Attributes) []uint32 {
-	if attributes.MeteredCount > 0 && priority > policy.LowestInteractivePriority {
+// list returns the IDs of the policies with priority whose flows may be copied to the path of monitor, in ascending order.
+func (x policyIndex) list(active *config.Config, priority int, monitor *probe.Monitor) []uint32 {
+	if monitor.MeteredCount > 0 && priority > policy.LowestInteractivePriority {
 		return nil
 	}
-	key := policyKey{priority, attributes.Transports}
+	key := policyKey{priority, monitor.Transports, monitor.Path.IsRelayed()}
 	ids, exists := x[key]
 	if !exists {
 		for _, flowPolicy := range active.Policies.All() {
-			if flowPolicy.Priority == priority && flowPolicy.Transports.ContainsAll(attributes.Transports) {
+			if flowPolicy.Priority == priority && flowPolicy.Transports.ContainsAll(key.transports) && (flowPolicy.AllowRelay || !key.isRelayed) {
 				ids = append(ids, uint32(flowPolicy.ID))
 			}
 		}

@@ -77,7 +77,7 @@ func (c *Controller) chooseMemberTunnel(now mesh.Time, priority int, answered []
 	}
 	maxPolicyCount := 0
 	for _, monitor := range answered {
-		policyCount := len(c.policies.list(c.options.Config, priority, monitor.Attributes))
+		policyCount := len(c.policies.list(c.options.Config, priority, monitor))
 		if policyCount > maxPolicyCount && (!isBound || monitor.Path == previous.tunnel) {
 			chosen, maxPolicyCount = monitor.Path, policyCount
 		}

@@ -259,7 +259,7 @@ func (c *Controller) applyChoice(now mesh.Time, e *episode) {
 			continue
 		}
 		monitor := c.options.Probes.MonitorPath(tunnel)
-		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, monitor.Attributes)}
+		standby := mesh.Standby{Path: tunnel, Policies: c.policies.list(c.options.Config, priority, monitor)}
 		if e.choice.Resent.Contains(priority) || tunnel.Site != e.monitor.Path.Site {
 			standby.ResendTime = e.getResendTime(now, monitor)
 		}
