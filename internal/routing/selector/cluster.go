@@ -51,8 +51,17 @@ func (g *Group) isAtOwnSite(path mesh.Path) bool {
 	return path.Site == g.getCurrent().Path.Site || g.findPath(path) != nil
 }
 
-// keepsTrunks reports whether target leads to another member over the trunks of the present path. Such a move loads no other trunk.
-func (g *Group) keepsTrunks(target *Candidate) bool {
-	current := g.getCurrent()
-	return target.Path.Site != current.Path.Site && g.isAtOwnSite(target.Path) && target.Trunks == current.Trunks && !target.isFallback()
+// findTargetOnSameTrunks returns, as a slice, a path over the trunks of the present one that is comparable to the first of targets,
+// if that leads to another member. A move to it loads no other trunk, so it needs neither a grant nor a random draw.
+func (g *Group) findTargetOnSameTrunks(targets []Candidate) []Candidate {
+	current, best := g.getCurrent(), &targets[0]
+	if best.Path.Site == current.Path.Site || !g.isAtOwnSite(best.Path) {
+		return nil
+	}
+	for index := range targets {
+		if target := &targets[index]; target.Trunks == current.Trunks && !target.isFallback() && target.isComparableTo(best) {
+			return targets[index : index+1]
+		}
+	}
+	return nil
 }

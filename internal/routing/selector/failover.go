@@ -108,7 +108,9 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer || group.PathRate < minMoveRate
 	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
 	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
-	if mayDefer && !group.keepsTrunks(&ranked.candidates[0]) {
+	if target := group.findTargetOnSameTrunks(plan.Targets); target != nil {
+		plan.Targets = target
+	} else if mayDefer {
 		p.paceExit(now, group, plan, getExitStartTime(now, group), group.IsLocalUplinkSilent)
 	}
 }

@@ -52,9 +52,16 @@ func (c *Controller) reviewMembers(now mesh.Time, e *episode) {
 	if e.hasTestedMembers = true; now.Sub(e.startTime) < e.monitor.RoundTrip()+memberAnswerMargin {
 		return
 	}
-	// The peers of the silent member divide its load.
+	// The trunks that the flows have are known to carry them. The peers of the silent member divide its load among the others.
+	countOtherTrunks := func(monitor *probe.Monitor) (count int) {
+		if monitor.LocalTrunk != e.monitor.LocalTrunk || monitor.NextTrunk != e.monitor.NextTrunk {
+			count++
+		}
+		return count
+	}
 	slices.SortStableFunc(answered, func(a, b *probe.Monitor) int {
-		return cmp.Compare(config.HashMember(c.options.Site, a.Path.Site), config.HashMember(c.options.Site, b.Path.Site))
+		return cmp.Or(countOtherTrunks(a)-countOtherTrunks(b),
+			cmp.Compare(config.HashMember(c.options.Site, a.Path.Site), config.HashMember(c.options.Site, b.Path.Site)))
 	})
 	uses := cmp.Or(c.memberUses[e.monitor.Path], new([mesh.PriorityCount]use))
 	for priority, rate := range e.rates {
