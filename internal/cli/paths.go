@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,8 @@ func newPathsCommand(options *globalOptions) *cobra.Command {
 
 The figures cover the last 10 s. Latency is the round-trip time, jitter and loss
 are those of the worse direction, and AGE is that of the oldest sample. MTU is the
-largest packet that reaches the peer. It needs the forwarder at both sites.`,
+largest packet that reaches the peer. It needs the forwarder at both sites.
+PROTECTED BY appears while a path has a standby, or its loss is being repaired.`,
 		GroupID:           groupInspect,
 		Args:              requireArguments(0, 1),
 		ValidArgsFunction: options.completePeerName,
@@ -27,13 +29,25 @@ largest packet that reaches the peer. It needs the forwarder at both sites.`,
 				return err
 			}
 			return options.printResult(command, response, func(output *textOutput) {
-				output.writeRow(slices.Concat(pathStatusHeadings, []string{"MTU"})...)
+				headings := slices.Concat(pathStatusHeadings, []string{"MTU"})
+				if slices.ContainsFunc(response.Paths, func(status *pathmeshv1.PathStatus) bool { return formatProtection(status) != "" }) {
+					headings = append(headings, "PROTECTED BY")
+				}
+				output.writeRow(headings...)
 				for _, status := range response.Paths {
-					output.writeRow(append(formatPathStatus(status), formatMTU(status.Mtu))...)
+					output.writeRow(append(formatPathStatus(status), formatMTU(status.Mtu), formatProtection(status))[:len(headings)]...)
 				}
 			})
 		},
 	}
+}
+
+func formatProtection(status *pathmeshv1.PathStatus) string {
+	parts := slices.Clone(status.RepairMethods)
+	for _, standby := range status.Standbys {
+		parts = append(parts, "standby "+standby.Format())
+	}
+	return strings.Join(parts, ", ")
 }
 
 func formatMTU(mtu uint32) string {

@@ -57,6 +57,9 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 		configuration = fmt.Sprint("version ", status.Version)
 	}
 	output.writeRow("Site:", fmt.Sprintf("%s (%s)", status.Site, strings.Join(listSiteAttributes(status), ", ")))
+	if len(status.ClusterGateways) > 0 {
+		output.writeRow("Gateways:", strings.Join(status.ClusterGateways, ", "))
+	}
 	output.writeRow("State:", state)
 	if status.Health != nil { // A gateway of the previous release sends none.
 		output.writeRow("Health:", formatHealth(status.Health))

@@ -96,9 +96,11 @@ type GetStatusResponse struct {
 	Redundancy              *RedundancyStatus `protobuf:"bytes,42,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
 	Health                  *SiteHealth       `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	// The settings that the inventory and the settings file share.
-	Settings      []*Setting `protobuf:"bytes,60,rep,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings []*Setting `protobuf:"bytes,60,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The gateways of this one's site, itself included, or none if it is the only one.
+	ClusterGateways []string `protobuf:"bytes,61,rep,name=cluster_gateways,json=clusterGateways,proto3" json:"cluster_gateways,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -309,6 +311,13 @@ func (x *GetStatusResponse) GetHealth() *SiteHealth {
 func (x *GetStatusResponse) GetSettings() []*Setting {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetClusterGateways() []string {
+	if x != nil {
+		return x.ClusterGateways
 	}
 	return nil
 }
@@ -1064,7 +1073,11 @@ type PathStatus struct {
 	Measurements *PathMeasurements `protobuf:"bytes,3,opt,name=measurements,proto3" json:"measurements,omitempty"`
 	// The size in bytes of the largest underlay IP packet that the path delivers to the remote site,
 	// or 0 if that is unknown. Only ListPaths sets it, on a gateway with the forwarder.
-	Mtu           uint32 `protobuf:"varint,4,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	Mtu uint32 `protobuf:"varint,4,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	// Only ListPaths sets the following. While the path is suspect: the tunnels that carry copies of its flows' packets.
+	Standbys []*Path `protobuf:"bytes,5,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// How this gateway now repairs the loss of what it sends on the path, as in Flow. The policies may differ.
+	RepairMethods []string `protobuf:"bytes,6,rep,name=repair_methods,json=repairMethods,proto3" json:"repair_methods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1138,20 @@ func (x *PathStatus) GetMtu() uint32 {
 		return x.Mtu
 	}
 	return 0
+}
+
+func (x *PathStatus) GetStandbys() []*Path {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+func (x *PathStatus) GetRepairMethods() []string {
+	if x != nil {
+		return x.RepairMethods
+	}
+	return nil
 }
 
 type ListPeersRequest struct {
@@ -2664,7 +2691,7 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pathmesh/v1/fleet.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\x1a\x18pathmesh/v1/routes.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xab\b\n" +
+	"\x10GetStatusRequest\"\xd6\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -2695,7 +2722,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"redundancy\x18* \x01(\v2\x1d.pathmesh.v1.RedundancyStatusR\n" +
 	"redundancy\x12/\n" +
 	"\x06health\x182 \x01(\v2\x17.pathmesh.v1.SiteHealthR\x06health\x120\n" +
-	"\bsettings\x18< \x03(\v2\x14.pathmesh.v1.SettingR\bsettings\"\x86\x01\n" +
+	"\bsettings\x18< \x03(\v2\x14.pathmesh.v1.SettingR\bsettings\x12)\n" +
+	"\x10cluster_gateways\x18= \x03(\tR\x0fclusterGateways\"\x86\x01\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
@@ -2770,13 +2798,15 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\floss_percent\x18\x05 \x01(\x01R\vlossPercent\x12.\n" +
 	"\x13loss_stddev_percent\x18\x06 \x01(\x01R\x11lossStddevPercent\x12!\n" +
 	"\fsample_count\x18\a \x01(\rR\vsampleCount\x12\x15\n" +
-	"\x06age_ms\x18\b \x01(\x01R\x05ageMs\"\x9e\x01\n" +
+	"\x06age_ms\x18\b \x01(\x01R\x05ageMs\"\xf4\x01\n" +
 	"\n" +
 	"PathStatus\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12A\n" +
 	"\fmeasurements\x18\x03 \x01(\v2\x1d.pathmesh.v1.PathMeasurementsR\fmeasurements\x12\x10\n" +
-	"\x03mtu\x18\x04 \x01(\rR\x03mtu\"\x12\n" +
+	"\x03mtu\x18\x04 \x01(\rR\x03mtu\x12-\n" +
+	"\bstandbys\x18\x05 \x03(\v2\x11.pathmesh.v1.PathR\bstandbys\x12%\n" +
+	"\x0erepair_methods\x18\x06 \x03(\tR\rrepairMethods\"\x12\n" +
 	"\x10ListPeersRequest\"B\n" +
 	"\x11ListPeersResponse\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.pathmesh.v1.PeerStatusR\x05peers\"\xc6\x02\n" +
@@ -3000,58 +3030,59 @@ var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	36, // 13: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
 	37, // 14: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
 	9,  // 15: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	13, // 16: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	10, // 17: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	10, // 18: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	18, // 19: pathmesh.v1.QueryPathsResponse.paths:type_name -> pathmesh.v1.QueriedPath
-	10, // 20: pathmesh.v1.QueriedPath.status:type_name -> pathmesh.v1.PathStatus
-	38, // 21: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	39, // 22: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	25, // 23: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	21, // 24: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	40, // 25: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
-	10, // 26: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	24, // 27: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	41, // 28: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	37, // 29: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	25, // 30: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	42, // 31: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	26, // 32: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
-	10, // 33: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	10, // 34: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	43, // 35: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	37, // 36: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
-	43, // 37: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
-	37, // 38: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
-	7,  // 39: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	5,  // 40: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 41: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	11, // 42: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	14, // 43: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	16, // 44: pathmesh.v1.StatusService.QueryPaths:input_type -> pathmesh.v1.QueryPathsRequest
-	44, // 45: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
-	19, // 46: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	22, // 47: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	45, // 48: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	46, // 49: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	27, // 50: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	29, // 51: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 52: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	12, // 53: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	15, // 54: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	17, // 55: pathmesh.v1.StatusService.QueryPaths:output_type -> pathmesh.v1.QueryPathsResponse
-	47, // 56: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
-	20, // 57: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	23, // 58: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	48, // 59: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	49, // 60: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	28, // 61: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	30, // 62: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	52, // [52:63] is the sub-list for method output_type
-	41, // [41:52] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	37, // 16: pathmesh.v1.PathStatus.standbys:type_name -> pathmesh.v1.Path
+	13, // 17: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	10, // 18: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	10, // 19: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	18, // 20: pathmesh.v1.QueryPathsResponse.paths:type_name -> pathmesh.v1.QueriedPath
+	10, // 21: pathmesh.v1.QueriedPath.status:type_name -> pathmesh.v1.PathStatus
+	38, // 22: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	39, // 23: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	25, // 24: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	21, // 25: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	40, // 26: pathmesh.v1.ExplainFlowResponse.route:type_name -> pathmesh.v1.Route
+	10, // 27: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	24, // 28: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	41, // 29: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	37, // 30: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	25, // 31: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	42, // 32: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	26, // 33: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	10, // 34: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	10, // 35: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	43, // 36: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	37, // 37: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	43, // 38: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	37, // 39: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	7,  // 40: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	5,  // 41: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 42: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	11, // 43: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	14, // 44: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	16, // 45: pathmesh.v1.StatusService.QueryPaths:input_type -> pathmesh.v1.QueryPathsRequest
+	44, // 46: pathmesh.v1.StatusService.ListRoutes:input_type -> pathmesh.v1.ListRoutesRequest
+	19, // 47: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	22, // 48: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	45, // 49: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	46, // 50: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	27, // 51: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	29, // 52: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 53: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	12, // 54: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	15, // 55: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	17, // 56: pathmesh.v1.StatusService.QueryPaths:output_type -> pathmesh.v1.QueryPathsResponse
+	47, // 57: pathmesh.v1.StatusService.ListRoutes:output_type -> pathmesh.v1.ListRoutesResponse
+	20, // 58: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	23, // 59: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	48, // 60: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	49, // 61: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	28, // 62: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	30, // 63: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	53, // [53:64] is the sub-list for method output_type
+	42, // [42:53] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }

@@ -50,6 +50,7 @@ func (s *StatusService) ListPaths(ctx context.Context, request *pathmeshv1.ListP
 		})
 		for _, status := range paths {
 			message := encoder{g.Config(), s.localSite}.encodePathStatus(&status)
+			encoder{g.Config(), s.localSite}.addProtection(now, g, status.Path, message)
 			response.Paths = append(response.Paths, message)
 			if status.State == probe.StateAlive {
 				livePaths = append(livePaths, listedPath{path: status.Path, message: message, isMetered: s.isMetered(g.Config(), status.Path)})
@@ -108,4 +109,22 @@ func (e encoder) encodePathStatus(status *steering.PathStatus) *pathmeshv1.PathS
 		}
 	}
 	return message
+}
+
+// addProtection adds the standbys and the repair of path to its message.
+func (e encoder) addProtection(now mesh.Time, g *gateway.Gateway, path mesh.Path, message *pathmeshv1.PathStatus) {
+	standbys := []mesh.Path{{}}
+	for priority := range mesh.PriorityCount {
+		if standby, _ := g.Shards().FindStandby(now, path, priority); !slices.Contains(standbys, standby) {
+			standbys, message.Standbys = append(standbys, standby), append(message.Standbys, e.encodePath(standby))
+		}
+	}
+	if plan := g.Shards().GetRepairPlan(path); plan != nil {
+		for _, method := range plan.Methods {
+			if !method.IsZero() && !slices.Contains(message.RepairMethods, method.String()) {
+				message.RepairMethods = append(message.RepairMethods, method.String())
+			}
+		}
+		slices.Sort(message.RepairMethods)
+	}
 }

@@ -104,6 +104,11 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		Redundancy: s.host.Copies.encodeStatus(g),
 		Health:     fleetview.EncodeSiteHealth(active, status.Site, new(g.Queries().BuildLocalReport(now))),
 	}
+	if status.Site.ClusterID() != 0 {
+		for _, id := range active.ListGateways(s.localSite) {
+			response.ClusterGateways = append(response.ClusterGateways, active.Site(id).Name)
+		}
+	}
 	response.ReleaseWarning = g.Transport().DescribeVersionMismatch(now)
 	if err := plane.CheckUpgrade(); err != nil {
 		response.ReleaseWarning = err.Error()

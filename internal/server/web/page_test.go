@@ -64,6 +64,19 @@ func TestPageShowsGainAndCostOfSecondPaths(t *testing.T) {
 	page.ExpectTexts("#redundancy td", "3", "1", "–", "–", "–")
 }
 
+func TestPageShowsStandbysRepairAndTheSitesOtherGateways(t *testing.T) {
+	source := newFakeSource()
+	source.status.ClusterGateways = []string{"east-1", markupName}
+	source.status.Redundancy = &pathmeshv1.RedundancyStatus{
+		Repair: &pathmeshv1.RepairStatus{PathCount: 1, ParityPackets: 40, RetransmittedPackets: 7, LostPackets: 2, SentBytes: 3000},
+	}
+	page := openLivePage(t, source)
+	page.ExpectTexts("#repair td", "1", "40", "7", "2", "3 kB")
+	page.ExpectTexts("#paths td:first-child .muted", "standby: lte > hub:lte; repair: parity")
+	page.ExpectTexts("#cluster a", markupName)
+	page.ExpectReadableOnPhone()
+}
+
 func TestPageShowsEarlierOutagesWithClockTimes(t *testing.T) {
 	source := newFakeSource()
 	source.pathState, source.isDownAt = "failed", func(second int) bool { return second%12 >= 7 }

@@ -87,7 +87,11 @@ func (f *fakeSource) ListPeers(context.Context, *pathmeshv1.ListPeersRequest) (*
 func (f *fakeSource) ListPaths(_ context.Context, request *pathmeshv1.ListPathsRequest) (*pathmeshv1.ListPathsResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return &pathmeshv1.ListPathsResponse{Paths: []*pathmeshv1.PathStatus{newPathStatus(request.Site, "isp", f.pathState)}}, nil
+	status := newPathStatus(request.Site, "isp", f.pathState)
+	if f.status.GetRedundancy().GetRepair() != nil {
+		status.RepairMethods, status.Standbys = []string{"parity"}, []*pathmeshv1.Path{newPathStatus(request.Site, "lte", "").Path}
+	}
+	return &pathmeshv1.ListPathsResponse{Paths: []*pathmeshv1.PathStatus{status}}, nil
 }
 
 func (f *fakeSource) ListPathSamples(

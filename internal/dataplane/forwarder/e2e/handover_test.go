@@ -9,19 +9,25 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/units"
 )
 
-// numberedCall sends a numbered packet to the server's echo every 5 ms.
+// numberedCall sends a numbered packet to an echo every 5 ms.
 type numberedCall struct {
 	mutex      sync.Mutex
 	echoCounts []int // by number
 }
 
 func (m *testMesh) startNumberedCall() *numberedCall {
+	return m.startNumberedCallBetween(m.client, m.server)
+}
+
+func (m *testMesh) startNumberedCallBetween(caller, callee *testSite) *numberedCall {
 	var connection net.Conn
-	m.server.host.serveEcho(voicePort)
-	m.client.host.runInside(func() (err error) {
-		connection, err = net.Dial("udp", fmt.Sprint(serverIPv4, ":", voicePort))
+	callee.host.serveEcho(voicePort)
+	caller.host.runInside(func() (err error) {
+		connection, err = net.Dial("udp", fmt.Sprintf("10.0.%d.2:%d", callee.id, voicePort))
 		return err
 	})
 	m.tb.Cleanup(func() { _ = connection.Close() })
@@ -128,4 +134,18 @@ END
 	m.installProgram(script)
 	m.restartInPlace(m.client, "the previous program resumes")
 	call.waitForEcho(t)
+}
+
+// The handshakes take several round trips here, during which only the inherited sessions carry the call.
+func TestRestartInPlaceLosesNoPacketBehindANATOrAtARelay(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{})
+	m.disableSegmentationOffload()
+	caller, callee := m.sites[internetOnlySite], m.sites[privateOnlySite]
+	m.insertLine(caller, lineRates{100 * units.Mbit, 100 * units.Mbit, lineBuffer}, lineConditions{roundTrip: 2 * lineRoundTrip})
+	m.startDaemons()
+	call := m.startNumberedCallBetween(caller, callee)
+	for _, site := range []*testSite{caller, callee, m.sites[1], m.sites[2]} {
+		call.checkLossless(t, fmt.Sprint("restart of site ", site.id), func() { m.restartInPlace(site, "gateway started") })
+	}
 }

@@ -69,6 +69,15 @@ function renderStatus(status) {
   ], status.uplinks, "This site has no uplinks in the inventory.");
 }
 
+// renderCluster replaces its links only after an edit, so that they keep the focus.
+function renderCluster({ clusterGateways, site }) {
+  const links = clusterGateways.filter((name) => name !== site)
+    .map((name) => createElement("a", { href: `fleet.html#${new URLSearchParams({ site: name })}` }, name));
+  const next = createElement("span", {}, "Other gateways of this site:", ...links.flatMap((link) => [" ", link]));
+  getElement("cluster").hidden = links.length === 0;
+  if (!next.isEqualNode(getElement("cluster").firstChild)) getElement("cluster").replaceChildren(next);
+}
+
 function renderRedundancy({ redundancy }) {
   renderTable(getElement("redundancy"), [
     { title: "Flows with copies", numeric: true, getCell: ({ activeFlowCount }) => activeFlowCount },
@@ -77,6 +86,14 @@ function renderRedundancy({ redundancy }) {
     { title: "Copies sent", numeric: true, getCell: ({ copies }) => copies && formatSize(copies.sentBytes) },
     { title: "Copies received", numeric: true, getCell: ({ copies }) => copies && formatSize(copies.receivedBytes) },
   ], redundancy ? [redundancy] : [], "No flow has a second path.");
+  getElement("repair").hidden = !redundancy?.repair;
+  renderTable(getElement("repair"), [
+    { title: "Paths under repair", numeric: true, getCell: ({ pathCount }) => pathCount },
+    { title: "Packets restored by parity", numeric: true, getCell: ({ parityPackets }) => parityPackets },
+    { title: "By retransmission", numeric: true, getCell: ({ retransmittedPackets }) => retransmittedPackets },
+    { title: "Still lost", numeric: true, getCell: ({ lostPackets }) => lostPackets },
+    { title: "Repair sent", numeric: true, getCell: ({ sentBytes }) => formatSize(sentBytes) },
+  ], redundancy?.repair ? [redundancy.repair] : [], "");
 }
 
 function renderSettings({ settings }) {
@@ -136,7 +153,12 @@ function formatOutageCount(series) {
 
 function renderPaths(site, paths, isPeer) {
   const getSeries = ({ path }) => seriesByPath.get(formatPath(path));
-  const createLabel = (status) => createSeriesLabel(formatPath(status.path), getSeries(status)?.color);
+  const createLabel = (status) => {
+    const label = createSeriesLabel(formatPath(status.path), getSeries(status)?.color);
+    const { standbys = [], repairMethods = [] } = status;
+    const details = [...standbys.map((path) => `standby: ${formatPath(path)}`), ...repairMethods.map((method) => `repair: ${method}`)];
+    return details.length > 0 ? createDetailedCell(label, details.join("; ")) : label;
+  };
   // The table is the charts' legend, so it also lists the paths that they still show.
   const formerPaths = listSeries(site).filter((series) => !paths.some((status) => getSeries(status) === series))
     .map(({ path }) => ({ path, state: "no longer measured" }));
@@ -228,6 +250,7 @@ async function refreshPage() {
   try {
     const status = await fetchJSON("status");
     renderStatus(status);
+    renderCluster(status);
     renderRedundancy(status);
     renderSettings(status);
     ({ peers } = await fetchJSON("peers"));
