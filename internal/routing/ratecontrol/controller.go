@@ -11,7 +11,6 @@
 package ratecontrol
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -59,11 +58,11 @@ type Controller struct {
 	dataPlane mesh.RateLimiter // nil while there is none
 	meter     mesh.RateMeter   // dataPlane, if it is one
 
-	pathsByKey map[mesh.Path]*pathState
+	pathsByKey mesh.PathMap[pathState]
 	paths      []*pathState // those with flows or limits
 	groups     map[groupKey]*riskGroup
 	// probeFloors has every probed path, because a path's first data packets may already meet a full queue.
-	probeFloors map[mesh.Path]*windowedMinimum
+	probeFloors mesh.PathMap[windowedMinimum]
 
 	// The classes that met congestion in the latest step, by local uplink.
 	inboundLoads, outboundLoads [mesh.MaxUplinks]classLoads
@@ -111,10 +110,7 @@ func (s *pathState) getDemand() priorityRates {
 
 // New returns a Controller that does nothing until it has a data plane.
 func New(options Options) *Controller {
-	return &Controller{
-		options: options, pathsByKey: map[mesh.Path]*pathState{},
-		groups: map[groupKey]*riskGroup{}, probeFloors: map[mesh.Path]*windowedMinimum{},
-	}
+	return &Controller{options: options, groups: map[groupKey]*riskGroup{}}
 }
 
 // SetDataPlane ends the limits of the previous data plane. dataPlane may be nil.
@@ -145,10 +141,10 @@ func (c *Controller) RecordPathUse(now mesh.Time, path mesh.Path) {
 	if path == (mesh.Path{}) {
 		return
 	}
-	state := c.pathsByKey[path]
+	state := c.pathsByKey.Get(path)
 	if state == nil {
 		state = &pathState{path: path}
-		c.pathsByKey[path] = state
+		c.pathsByKey.Set(path, state)
 	}
 	if !state.isListed {
 		state.isListed, state.groups, c.paths = true, c.findGroups(path), append(c.paths, state)
@@ -165,10 +161,10 @@ func (c *Controller) HandleProbe(arrivalTime mesh.Time, path mesh.Path, message 
 	if !ok || c.dataPlane == nil {
 		return
 	}
-	floor := c.probeFloors[path]
+	floor := c.probeFloors.Get(path)
 	if floor == nil {
 		floor = &windowedMinimum{}
-		c.probeFloors[path] = floor
+		c.probeFloors.Set(path, floor)
 	}
 	floor.addSample(arrivalTime, transitTime(arrivalTime)-transitTime(sendTime)*transitTime(wire.TimestampResolution))
 }
@@ -176,7 +172,7 @@ func (c *Controller) HandleProbe(arrivalTime mesh.Time, path mesh.Path, message 
 // HandleMessage processes a message of wire.ProtocolRate. It ignores a malformed one, and one about a path without flows.
 func (c *Controller) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	report, err := wire.ParseCongestionReport(message)
-	state := c.pathsByKey[path]
+	state := c.pathsByKey.Get(path)
 	if err != nil || wire.MessageType(message[0]) != wire.MessageCongestionReport || state == nil || c.dataPlane == nil {
 		return
 	}
@@ -210,8 +206,8 @@ func (c *Controller) dismissLineFault(now mesh.Time, path mesh.Path, report wire
 
 // HandlePeerRestart discards the baselines of the paths from site, whose clock may have changed.
 func (c *Controller) HandlePeerRestart(site mesh.SiteID) {
-	maps.DeleteFunc(c.probeFloors, func(path mesh.Path, _ *windowedMinimum) bool { return path.Site == site })
-	for _, state := range c.pathsByKey {
+	c.probeFloors.DeleteFunc(func(path mesh.Path, _ *windowedMinimum) bool { return path.Site == site })
+	for _, state := range c.pathsByKey.All() {
 		if state.path.Site == site {
 			state.detector = detector{}
 		}
@@ -220,7 +216,7 @@ func (c *Controller) HandlePeerRestart(site mesh.SiteID) {
 
 // GetRateLimits returns the limits that the data plane has for path.
 func (c *Controller) GetRateLimits(path mesh.Path) mesh.RateLimits {
-	if state := c.pathsByKey[path]; state != nil {
+	if state := c.pathsByKey.Get(path); state != nil {
 		return state.limiter.published
 	}
 	return mesh.RateLimits{}
@@ -258,7 +254,7 @@ func (c *Controller) Tick(now mesh.Time) {
 
 // HandleDataSample reports the congestion of the inbound direction of path, and measures what the local site sends on it.
 func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh.DataSample) {
-	state := c.pathsByKey[path]
+	state := c.pathsByKey.Get(path)
 	if state == nil || !state.isListed || c.dataPlane == nil {
 		return
 	}
@@ -270,7 +266,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 		return
 	}
 	group := state.poolLoss(&period)
-	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors[path], group); isDue && state.load.HasNonCriticalFlows {
+	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors.Get(path), group); isDue && state.load.HasNonCriticalFlows {
 		report.YieldRanks = c.rankClasses(&c.inboundLoads, state)
 		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
 		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)
@@ -346,14 +342,14 @@ func (c *Controller) resetLimits(state *pathState) {
 // deleteUnusedState deletes the paths whose baseline has expired, and the groups without members.
 func (c *Controller) deleteUnusedState(now mesh.Time) {
 	c.sweepTime = now
-	maps.DeleteFunc(c.probeFloors, func(_ mesh.Path, floor *windowedMinimum) bool { return floor.isExpired(now) })
+	c.probeFloors.DeleteFunc(func(_ mesh.Path, floor *windowedMinimum) bool { return floor.isExpired(now) })
 	isExpired := func(state *pathState) bool { return now.Sub(state.lastFlowTime) >= 2*baselineBucketDuration }
-	maps.DeleteFunc(c.pathsByKey, func(_ mesh.Path, state *pathState) bool { return !state.isListed && isExpired(state) })
+	c.pathsByKey.DeleteFunc(func(_ mesh.Path, state *pathState) bool { return !state.isListed && isExpired(state) })
 	clear(c.groups)
 	c.paths = slices.DeleteFunc(c.paths, func(state *pathState) bool {
 		if isExpired(state) && !c.options.Flows.MeasureLoad(state.path).HasFlows {
 			c.resetLimits(state)
-			delete(c.pathsByKey, state.path)
+			c.pathsByKey.Delete(state.path)
 			return true
 		}
 		for _, group := range state.groups {

@@ -318,7 +318,7 @@ func TestStateOfPathsWithoutFlowsIsDeleted(t *testing.T) {
 	}
 	n.runFor(4 * baselineBucketDuration)
 	for _, c := range []*Controller{n.receiver, n.senders[2].Controller} {
-		if len(c.paths)+len(c.pathsByKey)+len(c.groups) != 0 || n.senders[2].limits != (mesh.RateLimits{}) {
+		if len(c.paths)+c.pathsByKey.Len()+len(c.groups) != 0 || n.senders[2].limits != (mesh.RateLimits{}) {
 			t.Errorf("site %d has %d paths and %d groups, expected none and no limits", c.options.Site, len(c.paths), len(c.groups))
 		}
 	}

@@ -189,7 +189,7 @@ func (c *Controller) findGroups(path mesh.Path) (groups []membership) {
 
 // IsCongested reports whether the packets that arrive on path, or on most paths of one of its risk groups, show congestion.
 func (c *Controller) IsCongested(now mesh.Time, path mesh.Path) bool {
-	if state := c.pathsByKey[path]; state != nil && state.detector.isCongested(now) {
+	if state := c.pathsByKey.Get(path); state != nil && state.detector.isCongested(now) {
 		return true
 	}
 	keys, keyCount := c.listGroupKeys(path)

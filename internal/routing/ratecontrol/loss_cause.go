@@ -18,7 +18,7 @@ type LossCause struct {
 
 // DescribeLoss returns the cause of the loss of the data packets that arrive on path.
 func (c *Controller) DescribeLoss(now mesh.Time, path mesh.Path) LossCause {
-	state := c.pathsByKey[path]
+	state := c.pathsByKey.Get(path)
 	if state == nil {
 		return LossCause{}
 	}

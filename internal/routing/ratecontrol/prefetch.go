@@ -10,7 +10,7 @@ func (c *Controller) PrefetchSample(path mesh.Path, depth prefetch.Depth) {
 	if depth > 1 {
 		return
 	}
-	switch state := c.pathsByKey[path]; {
+	switch state := c.pathsByKey.Get(path); {
 	case state == nil:
 	case depth == 0:
 		prefetch.Value(&state.groups)
@@ -20,9 +20,9 @@ func (c *Controller) PrefetchSample(path mesh.Path, depth prefetch.Depth) {
 		prefetch.Value(&state.sent)
 	default:
 		prefetch.Slice(state.groups)
-		prefetch.Value(c.probeFloors[path])
+		prefetch.Value(c.probeFloors.Get(path))
 	}
 }
 
 // PrefetchProbe prefetches what HandleProbe reads for path.
-func (c *Controller) PrefetchProbe(path mesh.Path) { prefetch.Value(c.probeFloors[path]) }
+func (c *Controller) PrefetchProbe(path mesh.Path) { prefetch.Value(c.probeFloors.Get(path)) }
