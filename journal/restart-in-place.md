@@ -1,45 +1,50 @@
-# Restarts that calls do not notice
+## Sockets and sessions
 
-**Problem.** Each restart or upgrade cut calls for 220 to 400 ms. The target is 50 ms, for a call and for a download. **The call meets it on links without delay, in the median. The download does not.**
-
-## Where a stop and a start spent 223 ms
-
-From time stamps around each step, in three restarts (real packets, six gateways, five cores of a busy virtual Intel Xeon):
-
-| Step | ms |
-|---|--:|
-| Deleting the TUN device | 92 to 97 |
-| Closing the socket that owns the locked filter | 23 to 31 |
-| From the exit to the new program's first step | 22 |
-| Creating the device, and the guard's first pass | 45 to 59 |
-| The first check of readiness, which reads the filter | 20 to 25 |
-| Sockets, handshakes and the first probes | 10 to 30 |
-
-Most of that is the kernel waiting for RCU grace periods, to delete what the next process creates again.
-
-## Options
+New sessions cost a round trip, and every packet that arrived in the gap. A download lost its whole window and its tail-loss probe, and waited for the 200 ms timeout.
 
 | Option | |
 |---|---|
-| systemd's descriptor store | Not built. It needs systemd, and keeps the device after a crash too, which defeats keepalived's `track_interface` |
-| Two overlapping processes | Not built. Both would need the data directory and the mapped files |
-| **`execve` with the descriptors open** | Built. The process ID stays, so no supervisor takes part, and a crash still deletes the device |
+| Continue as the same process, with the same boot nonce | Not built. Probes, reliable transfers and group records all number their messages by process, so every layer would have to export its state, in a format that the next release reads |
+| Hand over only the receiving keys, and leave the device unread until the handshakes are done | Not built. It needs no counter, but the pause grows by a round trip, and by two through a relay |
+| **The inherited session carries data in both directions, and no control packet** | Built, in 284eed7e. Only the data plane's counters continue. A replay window is handed over as its highest counter, so a packet that was overtaken just at the stop is refused |
 
-The guard is still in the kernel, so the new program forwards before its first pass. The old one first runs `settings check` with the new binary: a mistake then costs nothing, and the binary is in the page cache.
+Three things besides the keys were needed for a restart without loss. The readers stop before the sockets close, and what they have read is sent. The next program reads nothing until its core has run once.
+And a peer keeps the previous process's session for data, because the new handshake can overtake it on another path. These were built together, and not measured alone.
 
-`go test ./internal/dataplane/forwarder/e2e -run XXX -bench PlannedRestart -benchtime 9x` alternates both kinds under a call's echo and a download of 20 Mbit/s. The same machine, links without delay; the longest stall in ms, median and range:
+The same benchmark and machine, and `-bench SystemdRestart`, which boots systemd 252 in namespaces with the package's units and scripts. The longest stall in ms, median and range:
 
 | | Call | Download | Runs |
 |---|---|---|--:|
-| Stop and start | 224 (166 to 243) | 632 (217 to 656) | 9 |
-| In place, with the queues that read and the filter's socket | 68 (50 to 1,367) | 226 (224 to 1,498) | 3 |
-| **Kept:** also the queues that write | 38 (35 to 72) | 223 (218 to 282) | 9 |
+| In place, devices only (above) | 38 (35 to 72) | 223 (218 to 282) | 9 |
+| In place, with sockets and sessions | 50 (44 to 51) | 44 (43 to 50) | 4 |
+| The same with `-inventory-sites 3000` | 49 (40 to 53) | 48 (41 to 50) | 6 |
+| An upgrade by the package's scripts | 40 (38 to 64) | 40 (36 to 77) | 5 |
+| `systemctl restart` | 97 (71 to 117) | 104 (95 to 117) | 5 |
+| Stop and start, without systemd | 239 (211 to 255) | 820 (242 to 822) | 4 |
 
-The run of 1,367 ms logged a stall of the whole process, on a host with a load of about 70. Its cause was not traced.
+With a round trip of 60 ms, a NAT and a relay, a restart of either end or of a relay loses at most two packets of a call (`TestRestartInPlaceLosesNoPacketBehindANATOrAtARelay`).
+
+## Where the pause goes
+
+From time stamps in six restarts in place with 3,000 sites in the inventory, from the last read to the first:
+
+| Step | ms |
+|---|--:|
+| Draining, and writing the state | 2 |
+| `execve`, and the initialization of Go and its packages | 11 to 14 |
+| Flags, the state and the settings | 2 |
+| Reserving huge pages, which runs a collection | 4 to 5 |
+| Decoding the inventory | 6 to 8 |
+| Storage, devices, the core and the uplinks | 9 to 10 |
+| The API's handlers, and the first wake-up | 5 |
+
+## A program that does not start
+
+`settings check` catches a binary that cannot run at all. One that returns an error or panics during its start executes its predecessor, whose file it has inherited as a descriptor.
+Neither covers a crash or a hang, or the next boot. So the package also copies the running binary first, waits for the new one's status text in systemd, and otherwise puts the copy in its place.
 
 ## What remains
 
-- About 18 ms are `execve` and Go's initialization, and a large inventory adds its decoding.
-- The new program makes new sessions, so it repeats no nonce by construction. That costs a round trip, and every packet that arrives in the gap. A download then loses its whole window and
-  its tail-loss probe, and waits for the 200 ms timeout. The next step is to hand over the UDP sockets with the *receiving* keys and their replay windows, and to leave the device unread until the new sessions exist.
-- The package's upgrade still uses `systemctl restart`: release 0.3 ignores the signal, and a changed unit needs a new process. The next release's `postinst` can send it.
+- `systemctl restart` adds about 55 ms between the two processes, in which systemd ends one and builds the sandbox of the other. Only a process that outlives the unit's stop could hide that, and systemd kills it.
+- Two overlapping processes would hide the first 25 ms of the table. They need another process ID, and a second owner of the data directory.
+- A hub's pause was not measured. It also indexes its connections, and derives the ciphers of 3,000 sessions.
