@@ -1,52 +1,79 @@
 # Several gateways at one site
 
-**Not built.** This is a design, with the measurement that it starts from.
-
 ## Problem
 
-A site cannot grow beyond one machine. Two gateways on one LAN are two sites that serve a service with a short `failover_delay`, which the code takes as the sign of a shared LAN.
-The targets: up to eight active gateways, three of which carry 2.5 times the traffic of one, and a kill that stalls its flows for under 300 ms.
+A site could not grow beyond one machine. Two gateways on one LAN were two sites of a service with a short `failover_delay`, which the code took as the sign of a shared LAN.
+That guess caused bugs 504, 635 and 820. The targets: up to eight active gateways, three of which carry 2.5 times the traffic of one, and a kill that stalls its flows for under 300 ms.
 
-## What a service gives today
+Three sites of one service with `failover_delay=100ms` showed what was missing. Real packets, one run: 90 connections split 63, 23 and 4, because cost among equal machines is noise.
+A kill lost 150 ms of a stream, and a second kill 4 s later 2.9 s, because a move within the dwell time needs proof.
 
-Three sites serve one prefix with `failover_delay=100ms`, and one branch sends to it. Real packets without delay, on path groups, one run.
+## The inventory
 
-| | Result | Target |
+| Option (by analysis) | Verdict |
+|---|---|
+| One site ID with up to 32 uplinks | Changes the uplink index in every packet, and makes one session span machines |
+| A site entry without a gateway, and nested members that edits address as `gateways.NAME.FIELD` | Enrollment, tokens, revocation, reverts and hazards would each need a second kind of entry. Growing a site would rename its gateway |
+| **A further gateway is an entry with `gateway_of`; files nest it under `gateways`** | All of those worked unchanged (`f1a687b8`). The price: the first gateway cannot be revoked alone |
+
+## Replies
+
+| Option | Verdict |
+|---|---|
+| Pass each reply over the LAN to the member that the peer chose | The only one under which the router never changes a flow's path. Not built and not measured: with three members two thirds of the replies would cross a second forwarder. If that costs half a traversal, three members carry 2.25 times one |
+| The member sends it in a group of its own, and the peer keeps its own | What the pair did. Two thirds of all flows would follow two decisions for life |
+| **The peer follows the member that replies** | One round trip at the first reply, then one decision, and the router's hash spreads single flows (`ab7f0dba`) |
+
+So the members need no shared cookie key, which would have needed a secret among up to eight machines. The cost is in the guide's limits:
+a member with slow or lossy lines keeps the replies that the router gives it.
+
+## Real packets
+
+Three members with one core each, six branches and all hosts on seven others, of a virtual Intel Xeon; network namespaces without delay; BIRD with BFD at 50 ms. Code of `32af46dd`.
+
+```sh
+taskset -c 0-6 go test ./internal/dataplane/forwarder/e2e -run '^$' -bench Cluster -benchtime 3x -member-cores 7,8,9
+```
+
+| TCP, Gbit/s, three alternating runs | One member, 48 streams | One member, 16 streams | Three members, 48 streams | Ratio of the medians to the better single one |
+|---|---|---|---|--:|
+| To the data center | 1.9, 3.1, 3.3 | 2.0, 2.5, 3.1 | 7.4, 9.4, 9.7 | 3.0 |
+| From it | 1.0, 1.3, 1.4 | 1.0, 1.5, 1.8 | 3.8, 4.9, 7.0 | 3.2 |
+
+The first version measured only 48 streams on one member, and gave ratios of 5.9 and 4.2. That could not be scaling, so the lighter load was added. The machine was shared, and single runs differ by up to a factor of 1.9.
+
+| Fault, with 24 UDP streams and 12 idle TCP connections | Longest time without a reply | Connections reset |
+|---|---|--:|
+| One member loses power while 48 transfers saturate all three; six runs | 133 to 243 ms | 0 |
+| Two members die 3 s apart, without load; 15 runs, five at a time on five cores | 181 to 227 ms, once 390 | 0 |
+| The only line of one member fails silently; ten runs | 860 to 930 ms | 0 |
+| A member is drained and returns; 15 runs | No packet lost | 0 |
+
+BFD's 150 ms is most of the first two. The third waits for the member to find its uplink down and withdraw its routes.
+
+## Simulated
+
+`cluster-faults` kills two members of the busiest data center 10 s apart, and makes a third lossy. The lab's flows have no router, so a reply stays dead until its group moves, and a standby protects one direction only.
+Avoidable time of all flows, one run each:
+
+| | 150 gateways, seed 2 | 3,000 gateways, seed 101 |
 |---|--:|--:|
-| The sites' shares of 90 connections in 9 s | 63, 23 and 4 | Equal |
-| A UDP stream of 100 packets a second, when its site is killed | About 15 lost | Under 30 |
-| When its next site is killed 4 s later | About 290 lost | Under 30 |
+| First version | 0.674% | 0.771% |
+| It, with member standbys only for priorities 0 to 3 | 0.542% | |
+| It, without any standby | 0.507% | |
+| Flows and copies keep their trunks (`78409d03`) | 0.238% | BIGRESULT |
+| That, without any standby | 0.257% | |
 
-So a service has neither the spread nor the second failover. The first follows path cost, which is noise among equal machines.
-The second is within the flow's dwell time, where a move needs the proof of a failure. Tuning cannot shorten that.
+I first blamed the copies for the overload. But it remained without them: a failover drew its target over all uplinks of the next member, and had been exempted from grants.
 
-## Design
+## What the tests found
 
-**A member is a site ID.** Sessions, probes, groups, grants and announcements are all keyed by it, and a member needs its own of each.
-The inventory lists `gateways` under a site, and expands them into entries that share the site's prefixes, segments, region and preferences. The alternative,
-one ID with up to 32 uplinks, changes the uplink index in every packet and makes one session span machines. Sharing prefixes gives an implicit service, so routes need nothing new.
+- A silent hub gets few requests, because they prove nothing while no other path answers. So the verdict on a dead member came 500 ms late, and a move within the dwell time took 3.2 s. A member now has the budget of a verdict.
+- `random-clusters` found that a member standby was chosen anew in each episode, and could lead to the silent member itself.
+- It also found that a rebooted peer placed a flow at another site while only the flow's member was silent. The flow now stays at that cluster. With silent members in two clusters nothing tells which has it, which is bug 950.
 
-| Need | Mechanism | Replaces |
-|---|---|---|
-| Tell members from separate sites | The inventory says so. A change of member is then a change of path, with no `failover_delay` and no reset | `conntrack.HasSeparateHosts`, `selector.NeedsFastFailover`, and the guesses of [bug 635](bug-635-restart-returns-to-unhealthy-master.md) |
-| Spread | Among the members whose best path is within the hysteresis of the best, rendezvous hashing of the owner and a group counter, weighted by uplink capacity. A group closes at its rate cap, so one large branch spreads too | Choice by cost |
-| A kill within the dwell time | The standby ends at another member. Copies start on suspicion and are no change, and the move follows the verdict | Waiting 3 s |
-| Replies that the router sends to any member | Members share the cookie key, so each can judge a reply. One without the connection passes the packet over the LAN to the member that rendezvous hashing names, or asks the peer | A query and a round trip for each flow |
-| From the LAN | Each member exports the mesh's routes, and the router uses ECMP with BFD | keepalived |
-| Drain | A drained member takes no new group and exports nothing. Its groups move as their dwell times end | |
+## The pair
 
-## The hard parts
-
-- **Duplicates.** The receiver drops a standby's copies by the sender's sequence numbers, and two members share no such window. After a false suspicion both deliver.
-  TCP and RTP tolerate that, other UDP may not. Either copies for another member start only once that member also misses the first one's heartbeat on the LAN, or it passes them to the first while that answers.
-- **The return direction** stalls until the router drops the dead member: 270 ms with BFD at 100 ms. The surviving member must then send before it has the group. The standby's record gives it that.
-- **P6.** A reply that leaves by another member follows no decision of the owner. Passing it over the LAN keeps one decision, but costs each member a second traversal for most replies, which threatens the factor of 2.5.
-- **Learned routes.** Each member announces its own set, so eight members multiply a change's traffic by eight. They could share a signature key only by sharing a secret.
-- **Policies and checkers** name sites. A scope must cover all members, and `service_affinity` and `dwell` must count a change of member as a change of path.
-
-## Order of work
-
-1. The inventory's `gateways`, with an upgrade step that turns a pair into one site.
-2. Spread, which needs only the selector. The lab needs sites with several processes first.
-3. The standby at another member, with the rule for duplicates.
-4. Replies at other members, measured both ways for throughput.
+`HasSeparateHosts`, `NeedsFastFailover`, two of the four health states of a service's site and a flag in each connection are gone. A connection now leaves an unhealthy site only for another member.
+A pair that has not been converted fails over like separate sites: 1.4 s for a flow of the default policy in virtual time, against under 300 ms afterwards.
+The sudden queue of bug 711 still changes a flow's site, but the gradual one of its first test no longer does.

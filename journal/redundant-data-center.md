@@ -1,5 +1,7 @@
 # Two gateways on one LAN
 
+[Clusters](clusters.md) have since replaced this design.
+
 **Problem.** A site has one gateway, and a data center cannot depend on one machine. Losing a gateway or its LAN port should cost under 1 s and no connection.
 
 | Option (by analysis) | Verdict |

@@ -106,7 +106,8 @@ func (b *inventoryBuilder) resolveCluster(spec *SiteSpec) (*Site, error) {
 		RoutePreference: spec.RoutePreference, RoutePreferenceByRegion: spec.RoutePreferenceByRegion,
 	}) {
 		if field.Value != "" {
-			return nil, yamlfile.Errorf(field.Path, "gateway %q takes %s from site %q; set that field there, and unset it here", spec.Name, field.Path, first.Name)
+			return nil, yamlfile.Errorf(field.Path, "gateway %q takes %s from site %q; set that field there, and unset it here",
+				spec.Name, field.Path, first.Name)
 		}
 	}
 	return first, nil
@@ -129,7 +130,7 @@ func (v *inventory) listClusters() (map[mesh.SiteID][]mesh.SiteID, error) {
 		case len(clusters[first.ID]) == MaxClusterSize:
 			return nil, yamlfile.Errorf(path, "site %q would have more than the maximum of %d gateways", first.Name, MaxClusterSize)
 		}
-		members := append(clusters[first.ID], first.ID, site.ID)
+		members := slices.Concat(clusters[first.ID], []mesh.SiteID{first.ID, site.ID})
 		slices.Sort(members)
 		clusters[first.ID] = slices.Compact(members)
 	}

@@ -81,7 +81,8 @@ func (v *inventory) isAbsorbed(prefix netip.Prefix) bool {
 // KeepsDestination reports whether the packets for a prefix of owner, a site or a service of c, stay there if nextOwner takes them.
 func (c *Config) KeepsDestination(owner, nextOwner mesh.Destination) bool {
 	service := c.Service(owner.Service)
-	return nextOwner == owner || owner.Site != 0 && nextOwner == c.GetSiteDestination(owner.Site) || service != nil && slices.Contains(service.Sites, nextOwner.Site)
+	return nextOwner == owner || owner.Site != 0 && nextOwner == c.GetSiteDestination(owner.Site) ||
+		service != nil && slices.Contains(service.Sites, nextOwner.Site)
 }
 
 // GetLastAddress returns the highest address of prefix, which must be valid.

@@ -57,7 +57,8 @@ func (d *dataCenter) waitForNextHops(count int) {
 	waitUntil(d.tb, fmt.Sprint(count, " next hops at the router"), func() bool {
 		nextHops := d.router.runScript("ip route show 10.0.%d.0/24", clientSite)
 		lacksRoute := func(member *testSite) bool {
-			return strings.Contains(nextHops, fmt.Sprintf("10.50.0.%d ", d.getLANNumber(member))) && member.gateway.runScript("ip route show 10.51.0.0/24") == ""
+			return strings.Contains(nextHops, fmt.Sprintf("10.50.0.%d ", d.getLANNumber(member))) &&
+				member.gateway.runScript("ip route show 10.51.0.0/24") == ""
 		}
 		return strings.Count(nextHops, "via") == count && !slices.ContainsFunc(d.members, lacksRoute)
 	})

@@ -1,0 +1,22 @@
+# Routes that spread late
+
+Two random seeds broke the limit of 15 s for a route to reach a connected site. In both, the branch's link to its relay crossed an overloaded trunk, and some probes still passed.
+
+| Seed | Cause | Change | Result on that seed |
+|---|---|---|---|
+| 1000102 | The relay's updates backed off to 15 s. Only a hello ends a backoff, and the branch saw no outage | At most 1 s between attempts while the neighbor has a live path (`3c0cd98c`) | No violation |
+| 1000484 | A transfer of 4 KB crawled for 15 s. Only the sender knew, and only the branch can choose another neighbor | The branch counts a link as stalled while under 4 fragments of an incomplete message arrive in 2 s (`9385be01`) | No violation |
+
+For the second I first timed the branch's own requests. That missed the case, because a relay pushes a set whose base it knows without being asked.
+A plain timeout would make a slow line fetch a large table from six neighbors at once.
+
+## Withdrawals for the Flow API
+
+A notice follows a stray packet, and the packets of a Flow API client pass no gateway. So those flows waited for the batch, up to 460 ms at a site with 100 changes a second.
+Scanning a hub's million inbound flows at each withdrawal would cost too much. The site now keeps the peers of each route, which the existing pass over its flows refreshes (`80723f85`).
+In virtual time such a peer has the withdrawal within 30 ms, at a one-way delay of 10 ms.
+
+## `BenchmarkMesh` with 100,000 routes at `80723f85`
+
+With 300 gateways the times equal those of [3,000](../docs/design/routes.md#cost) or are lower: 50 ms at sites with flows, 460 ms everywhere, 610 ms to heal, and 7.1 MB.
+100 changes a second at one site cost the measured branch 13.0 kbit/s there, which misses the target of 10. With 150 gateways they cost 7.5, as they do at `f894c6d8`. The difference was not traced.
