@@ -44,3 +44,11 @@ func (c *Counters) Read() mesh.RepairCounters {
 		ParityPackets: c.parityPackets.Load(), RetransmittedPackets: c.retransmittedPackets.Load(), LostPackets: c.lostPackets.Load(),
 	}
 }
+
+// releaseEmpty returns nil for an empty list. A burst must not leave a long array behind, which no Budget would count.
+func releaseEmpty[List ~[]T, T any](list List) List {
+	if len(list) == 0 {
+		return nil
+	}
+	return list
+}

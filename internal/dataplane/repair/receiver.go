@@ -217,7 +217,8 @@ func (r *Receiver) storePacket(list *sequenceList[storedPacket], sequence int64,
 
 func (r *Receiver) dropOldestMember() {
 	r.budget.releaseEntry(len(r.members[0].value.body))
-	r.members[0], r.members = numbered[storedPacket]{}, r.members[1:]
+	r.members[0] = numbered[storedPacket]{}
+	r.members = releaseEmpty(r.members[1:])
 }
 
 // releasePackets delivers the held packets whose predecessors have been delivered, or whose time has run out.
@@ -240,7 +241,7 @@ func (r *Receiver) releasePackets(now mesh.Time, output Output) (deadline mesh.T
 		output.DeliverPayload(next.value.body[bodyHeaderSize:], next.value.tag)
 	}
 	clear(r.held[len(kept):])
-	r.held = kept
+	r.held = releaseEmpty(kept)
 	return deadline
 }
 
@@ -279,9 +280,7 @@ func (r *Receiver) requestGaps(now mesh.Time, output Output) (deadline mesh.Time
 		}
 		kept, deadline = append(kept, next), min(deadline, next.value.requestTime)
 	}
-	if r.gaps = kept; len(kept) == 0 {
-		r.gaps = nil // An outage must not leave a long array behind, which the budget would not count.
-	}
+	r.gaps = releaseEmpty(kept)
 	r.flushRequest(output)
 	return deadline
 }

@@ -160,7 +160,8 @@ func (s *Sender) expirePackets(now mesh.Time) {
 
 func (s *Sender) dropOldestPacket() {
 	s.budget.releaseEntry(len(s.retained[0].body))
-	s.retained[0], s.retained = retainedPacket{}, s.retained[1:]
+	s.retained[0] = retainedPacket{}
+	s.retained = releaseEmpty(s.retained[1:])
 }
 
 func (s *Sender) addMember(now mesh.Time, sequence int64, body []byte, method *mesh.RepairMethod, holdTime time.Duration) {
