@@ -5,8 +5,9 @@ import "time"
 const (
 	// MaxRepairDelay bounds RepairMethod.MaxDelay.
 	MaxRepairDelay = time.Second
-	// MaxParityGroupSize bounds RepairMethod.ParityGroupSize, and MaxRepairCopyCount RepairMethod.CopyCount.
+	// MaxParityGroupSize bounds RepairMethod.ParityGroupSize.
 	MaxParityGroupSize = 16
+	// MaxRepairCopyCount bounds RepairMethod.CopyCount.
 	MaxRepairCopyCount = 3
 	// MaxRepairRequestCount is how often a receiver requests one packet.
 	MaxRepairRequestCount = 4

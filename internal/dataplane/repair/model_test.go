@@ -20,13 +20,15 @@ func TestLabModelMatchesTheStream(t *testing.T) {
 		loss        float64
 		burstLength time.Duration
 	}{
-		"one round, light loss":     {requests(60*time.Millisecond, 1), 0.03, 0},
-		"three rounds, heavy loss":  {requests(150*time.Millisecond, 1), 0.2, 0},
-		"double requests":           {requests(100*time.Millisecond, 2), 0.25, 0},
-		"outages":                   {requests(200*time.Millisecond, 1), 0.1, 100 * time.Millisecond},
-		"parity, light loss":        {mesh.RepairMethod{MaxWait: 65 * time.Millisecond, ParityGroupSize: 4, CopyCount: 1}, 0.03, 0},
-		"copies, heavy loss":        {mesh.RepairMethod{MaxWait: 5 * time.Millisecond, ParityGroupSize: 1, CopyCount: 1}, 0.2, 0},
-		"parity and retransmission": {mesh.RepairMethod{MaxDelay: 70 * time.Millisecond, MaxWait: 25 * time.Millisecond, ParityGroupSize: 2, CopyCount: 1}, 0.15, 0},
+		"one round, light loss":    {requests(60*time.Millisecond, 1), 0.03, 0},
+		"three rounds, heavy loss": {requests(150*time.Millisecond, 1), 0.2, 0},
+		"double requests":          {requests(100*time.Millisecond, 2), 0.25, 0},
+		"outages":                  {requests(200*time.Millisecond, 1), 0.1, 100 * time.Millisecond},
+		"parity, light loss":       {mesh.RepairMethod{MaxWait: 65 * time.Millisecond, ParityGroupSize: 4, CopyCount: 1}, 0.03, 0},
+		"copies, heavy loss":       {mesh.RepairMethod{MaxWait: 5 * time.Millisecond, ParityGroupSize: 1, CopyCount: 1}, 0.2, 0},
+		"parity and retransmission": {
+			mesh.RepairMethod{MaxDelay: 70 * time.Millisecond, MaxWait: 25 * time.Millisecond, ParityGroupSize: 2, CopyCount: 1}, 0.15, 0,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

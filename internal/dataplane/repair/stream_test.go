@@ -247,7 +247,8 @@ func TestHoldEndsIfThePacketNeverArrives(t *testing.T) {
 	const maxHoldTime = 3 * testRoundTrip
 	s.sendPackets(500, 1, time.Millisecond, retransmission)
 	if s.finish(); len(s.deliveries) != 499 || s.countReordered() != 0 || s.getMaxDelay() > maxHoldTime {
-		t.Errorf("%d deliveries, %d reordered, delay %v; expected 499 in order within %v", len(s.deliveries), s.countReordered(), s.getMaxDelay(), maxHoldTime)
+		t.Errorf("%d deliveries, %d reordered, delay %v; expected 499 in order within %v",
+			len(s.deliveries), s.countReordered(), s.getMaxDelay(), maxHoldTime)
 	}
 	if counters := s.counters.Read(); counters.LostPackets != 1 || counters.SentPackets > mesh.MaxRepairRequestCount+mesh.RepairMarkerCount {
 		t.Errorf("counters %+v, expected one lost packet and at most %d retransmissions", counters, mesh.MaxRepairRequestCount)

@@ -81,7 +81,9 @@ func (a *analysis) describeRepair(flow *evaluatedFlow, period groundtruth.Repair
 
 // traceCauses divides interval into the spans in which flow breaks sla on route for one cause, or for none.
 // Copies and repair are not combined: where the copies leave too much loss, the repair of the first path must meet the SLA by itself.
-func (a *analysis) traceCauses(flow *evaluatedFlow, route groundtruth.Route, sla policy.SLA, interval history.Interval) (spans []groundtruth.Span[Cause]) {
+func (a *analysis) traceCauses(
+	flow *evaluatedFlow, route groundtruth.Route, sla policy.SLA, interval history.Interval,
+) (spans []groundtruth.Span[Cause]) {
 	if len(flow.repairPeriods) > 0 && !route.HasCopies() {
 		return a.traceRepairedCauses(flow, route, sla, interval)
 	}

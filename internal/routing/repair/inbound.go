@@ -157,7 +157,7 @@ func (c *Controller) reviewEpisodes(now mesh.Time) {
 		if !e.monitor.IsRemoved() {
 			e.applyCause(now, c.options.DescribeLoss(now, e.monitor.Path))
 			c.sendGrant(now, e)
-			if e.sent.Level != wire.RepairNone || e.repeatCount > 0 || now < max(e.startTime.Add(lossMemory), slices.Max(e.evidenceEndTimes[:])) || e.awaitsCongestionEnd(now) {
+			if !e.hasEnded(now) {
 				return false
 			}
 		}
@@ -166,9 +166,10 @@ func (c *Controller) reviewEpisodes(now mesh.Time) {
 	})
 }
 
-// awaitsCongestionEnd keeps the memory of congestion for as long as the path has flows.
-func (e *episode) awaitsCongestionEnd(now mesh.Time) bool {
-	return now < e.congestionEndTime && e.monitor.CarriesFlows()
+// hasEnded is false while the peer may hold a grant, and while the path's flows meet congestion.
+func (e *episode) hasEnded(now mesh.Time) bool {
+	hasEvidence := now < max(e.startTime.Add(lossMemory), slices.Max(e.evidenceEndTimes[:]))
+	return !hasEvidence && e.sent.Level == wire.RepairNone && e.repeatCount == 0 && (now >= e.congestionEndTime || !e.monitor.CarriesFlows())
 }
 
 func (e *episode) addEvidence(evidence wire.RepairEvidence, endTime mesh.Time) {

@@ -39,7 +39,8 @@ func TestSelectMethodTakesTheCheapestThatMeetsTheSLA(t *testing.T) {
 		"the highest priority":             {newPolicy(0, 200*ms, none, 0.5), 0.02, false, allPriorities, "parity and retransmission"},
 		"repair: none":                     {&disabled, 0.02, false, allPriorities, "none"},
 	} {
-		c := conditions{loss: testCase.loss, isBursty: testCase.isBursty, roundTrip: 60 * ms, jitter: ms, retransmitted: allPriorities, coded: testCase.coded}
+		c := conditions{loss: testCase.loss, isBursty: testCase.isBursty, roundTrip: 60 * ms, jitter: ms}
+		c.retransmitted, c.coded = allPriorities, testCase.coded
 		if method := selectMethod(testCase.policy, c); method.String() != testCase.expected {
 			t.Errorf("%s: method %+v (%s), expected %s", name, method, method, testCase.expected)
 		}
@@ -52,7 +53,8 @@ func TestSelectMethodKeepsTheLimitsOfACall(t *testing.T) {
 		for roundTrip := 5 * time.Millisecond; roundTrip < 145*time.Millisecond; roundTrip += 10 * time.Millisecond {
 			c := conditions{loss: loss, roundTrip: roundTrip, jitter: 4 * time.Millisecond, retransmitted: allPriorities, coded: allPriorities}
 			method, slack := selectMethod(call, c), call.SLA.Latency-roundTrip
-			if jitter := predictOutcome(method, c, slack).jitter; jitter > call.SLA.Jitter || method.KeepsOrder || max(method.MaxDelay, method.MaxWait) > slack {
+			jitter := predictOutcome(method, c, slack).jitter
+			if jitter > call.SLA.Jitter || method.KeepsOrder || max(method.MaxDelay, method.MaxWait) > slack {
 				t.Errorf("loss %v, round trip %v: method %+v has a jitter of %v, holds packets or exceeds %v", loss, roundTrip, method, jitter, slack)
 			}
 		}
@@ -85,7 +87,8 @@ func TestGrantFollowsTheCauseOfTheLoss(t *testing.T) {
 		e, now := new(episode), mesh.Time(time.Hour)
 		for _, next := range testCase.phases {
 			for range 10 * next.seconds {
-				sample := mesh.DataSample{StartTime: now, EndTime: now.Add(100 * time.Millisecond), ReceivedCount: 100 - next.lostPerSample, LostCount: next.lostPerSample}
+				sample := mesh.DataSample{StartTime: now, EndTime: now.Add(100 * time.Millisecond)}
+				sample.ReceivedCount, sample.LostCount = 100-next.lostPerSample, next.lostPerSample
 				now = sample.EndTime
 				e.addSample(now, &sample, next.cause)
 				e.sent = e.describeGrant(now)

@@ -89,7 +89,8 @@ func TestReportingStreamGetsTheRepairOfALossyPath(t *testing.T) {
 		reporters.Go(func() {
 			for counters := (&pathmeshv1.PathCounters{Path: path}); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				now := int64(clock.Read())
-				counters.Sent, counters.Received, counters.Expected, counters.ArrivalBoottimeNs = counters.Sent+20, counters.Received+19, counters.Expected+20, now
+				counters.Sent, counters.Received = counters.Sent+20, counters.Received+19
+				counters.Expected, counters.ArrivalBoottimeNs = counters.Sent, now
 				if stream.Send(client.NewReportCountersCommands(0, now, []*pathmeshv1.PathCounters{counters})...) != nil {
 					return
 				}

@@ -47,7 +47,7 @@ func TestCallOnALossyLineIsRepairedAndTheLossStaysVisible(t *testing.T) {
 	lines[0].setConditions(lineConditions{roundTrip: lossyLineRoundTrip, loss: 0.05})
 	for _, site := range []*testSite{m.client, m.server} {
 		waitUntil(t, "restored packets at "+site.getName(), func() bool {
-			return site.sumMetrics(`repair_missing_packets_total{outcome="retransmission"}`)+site.sumMetrics(`repair_missing_packets_total{outcome="parity"}`) >= 10
+			return site.sumMetrics("repair_missing_packets_total")-site.sumMetrics(`repair_missing_packets_total{outcome="lost"}`) >= 10
 		})
 	}
 	waitUntil(t, "the repair and the path's own loss in the flow's explanation", func() bool {
@@ -55,9 +55,10 @@ func TestCallOnALossyLineIsRepairedAndTheLossStaysVisible(t *testing.T) {
 		explanation, err := m.client.connectAPI().Status.ExplainFlow(t.Context(), &pathmeshv1.ExplainFlowRequest{
 			Subject: &pathmeshv1.ExplainFlowRequest_FlowId{FlowId: flow.Id},
 		})
-		return err == nil && flow.Repair != "" && explanation.Flow.Repair != "" && slices.ContainsFunc(explanation.Candidates, func(c *pathmeshv1.Candidate) bool {
+		showsLoss := func(c *pathmeshv1.Candidate) bool {
 			return c.Current && c.Status.GetMeasurements().GetLossPercent() > 2
-		})
+		}
+		return err == nil && flow.Repair != "" && explanation.Flow.Repair != "" && slices.ContainsFunc(explanation.Candidates, showsLoss)
 	})
 	if output := m.runCommand(m.client, "status"); !strings.Contains(output, "Repair:") {
 		t.Errorf("the status is %q, expected a row for repair", output)
