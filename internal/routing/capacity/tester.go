@@ -24,7 +24,7 @@ const (
 	minFeatureLevel config.FeatureLevel = 5
 	// paddingBits is the size of a padding packet.
 	paddingBits = 8 * 1232
-	// maxOfferedRate is far above what a throttled line delivers, and bounds a test at about 2.5 MB in each direction.
+	// maxOfferedRate is far above what a throttled line delivers, and bounds a test at 2.5 MB a second in each direction.
 	maxOfferedRate = 20 * units.Mbit
 	// A path fails once its deliveries lag by a round trip and lagMargin, which covers a tick and a reading of the counters at each end.
 	lagMargin = 250 * time.Millisecond
