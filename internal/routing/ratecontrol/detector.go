@@ -208,15 +208,11 @@ func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
 	if (isInconclusive || hasLossFallen && d.experiment.testsFullBuffer()) && !hasDelayFallen { // A rejection of the next one covers both.
 		previousEpisode = d.experiment.previousEpisode
 	}
-	retryCount := 0
-	if isInconclusive {
-		retryCount = d.experiment.retryCount + 1
-	}
 	if isInconclusive || hasLossFallen || hasLossEnded || hasDelayFallen {
 		d.experiment = experiment{}
 	}
 	if d.experiment.startTime == 0 && (isDelayed || isLossy && latest.lostCount > 0) {
-		d.experiment = experiment{startTime: now, previousEpisode: previousEpisode, retryCount: retryCount}
+		d.experiment = experiment{startTime: now, previousEpisode: previousEpisode}
 		d.experimentID = d.experimentID%wire.MaxExperimentID + 1
 	}
 	if d.experiment.startTime != 0 {
@@ -230,7 +226,7 @@ func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
 func (d *detector) isVerdictPremature(now mesh.Time) bool {
 	isGrowing := d.queueDelay-d.experiment.midwayDelay > max(delayTargets[policy.DefaultPriority], d.noise)
 	isOverflowing := d.experiment.testsFullBuffer() && d.experiment.late.getBound(0) > collapseLoss
-	return isGrowing || d.experiment.mayBeRefilled() || isOverflowing && now.Sub(d.silenceEndTime) < settlingDuration
+	return isGrowing || isOverflowing && now.Sub(d.silenceEndTime) < settlingDuration
 }
 
 // rejectExperiment ends the effects of the latest experiment, at the sender with sendCount copies of a verdict.

@@ -17,9 +17,6 @@ const (
 	steadyDelayTimeout = 2 * minFeedbackDelay
 	// progressFactor is the fraction to which delay or loss must fall within the timeout if the senders cause it.
 	progressFactor = 0.75
-	// A link that keeps delivering minRefilledShare of its rate gets maxRefillRetryCount more experiments.
-	minRefilledShare    = 0.95
-	maxRefillRetryCount = 2
 	// minVerdictLostCount losses estimate a loss rate to within about a quarter.
 	minVerdictLostCount = 16
 )
@@ -55,10 +52,7 @@ type experiment struct {
 	steadyDelay time.Duration
 	steadyTime  mesh.Time
 	// early has the packets that were sent before the senders could respond, and late has the others.
-	early, late                 lossCount
-	earlyDuration, lateDuration time.Duration
-	// retryCount experiments before this one were inconclusive.
-	retryCount  int
+	early, late lossCount
 	midwayDelay time.Duration // the queue delay in the last period of early
 }
 
@@ -88,14 +82,6 @@ func (e *experiment) testsFullBuffer() bool { return e.wasLossy && e.maxSustaine
 // testsPolicer reports whether the experiment has had loss without a queue.
 func (e *experiment) testsPolicer() bool { return e.wasLossy && e.maxSustainedDelay <= onsetDelay }
 
-// mayBeRefilled reports whether a link with heavy loss still delivers what it did before the cuts. A lossy one would deliver less, so
-// it is probably a policer whose other transfers have taken what was yielded.
-func (e *experiment) mayBeRefilled() bool {
-	earlyCount, lateCount := e.early.expectedCount-e.early.lostCount, e.late.expectedCount-e.late.lostCount
-	return e.wasReported && e.retryCount < maxRefillRetryCount && e.late.getBound(-1) > collapseLoss &&
-		lateCount*e.earlyDuration.Seconds() > minRefilledShare*earlyCount*e.lateDuration.Seconds()
-}
-
 // getResponseTime returns for how long cuts can have had an effect since startTime. A report and its effect may each wait in a queue.
 func (e *experiment) getResponseTime(now, startTime mesh.Time) time.Duration {
 	return now.Sub(startTime) - 2*e.maxQueueDelay
@@ -115,10 +101,9 @@ func (e *experiment) addPeriod(latest period, queueDelay, noise time.Duration) {
 	}
 	if e.getResponseTime(latest.endTime, e.startTime) < responseTimeout/2 {
 		e.early.add(latest.lossCount)
-		e.midwayDelay, e.earlyDuration = queueDelay, e.earlyDuration+latest.duration
+		e.midwayDelay = queueDelay
 	} else {
 		e.late.add(latest.lossCount)
-		e.lateDuration += latest.duration
 	}
 	if e.late.lostCount < 0 {
 		e.early.lostCount, e.late.lostCount = e.early.lostCount+e.late.lostCount, 0
