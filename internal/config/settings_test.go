@@ -63,6 +63,9 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		"update settings mesh log_level=loud":                                     "unknown level",
 		"update settings mesh log_level=debug+100":                                "unknown level",
 		"update settings mesh http_listen=0.0.0.0:0":                              "expected 1 to 65535",
+		"update settings mesh ipfix_collector=collector.example":                  "expected a unicast IP address",
+		"update settings mesh ipfix_collector=224.0.0.1":                          "expected a unicast IP address",
+		"update settings mesh ipfix_collector=10.1.0.9:0":                         "expected a unicast IP address",
 		"update settings mesh forwarder.mtu=0":                                    "out of range",
 		"update settings site:site-1 forwarder.mtu=1400":                          "the same at all sites",
 		"update settings mesh http_listen=7471":                                   "invalid address",
@@ -96,6 +99,7 @@ func FuzzSettingsKeepTheirFields(f *testing.F) {
 	f.Add("forwarder.dscp", "mpls=ef:0+1, isp = 10")
 	f.Add("services.db.health_check", "HTTP://[::1]:80/a%20b?c")
 	f.Add("metered_copies_per_day", "1.000000001 GB")
+	f.Add("ipfix_collector", "FD00::9")
 	f.Add("tick_interval", "0.0075s")
 	genesis := configtest.New(f, 5)
 	f.Fuzz(func(t *testing.T, path, value string) {

@@ -47,7 +47,8 @@ func (s *trafficSums) addRecords(records ...TrafficRecord) {
 			s.records = make(map[TrafficUser]TrafficRecord)
 		}
 		sum := s.records[added.User]
-		s.records[added.User] = TrafficRecord{User: added.User, SentBytes: sum.SentBytes + added.SentBytes, ReceivedBytes: sum.ReceivedBytes + added.ReceivedBytes}
+		added.SentBytes, added.ReceivedBytes = sum.SentBytes+added.SentBytes, sum.ReceivedBytes+added.ReceivedBytes
+		s.records[added.User] = added
 		if len(s.records) > maxMeteredCount {
 			largest := s.listLargest(maxMeteredCount / 2 / mesh.MaxUplinks)
 			clear(s.records)
@@ -64,7 +65,8 @@ func (s *trafficSums) listLargest(count int) []TrafficRecord {
 func KeepLargestTraffic(records []TrafficRecord, count int) (kept []TrafficRecord) {
 	slices.SortFunc(records, func(a, b TrafficRecord) int {
 		return cmp.Or(cmp.Compare(a.User.Uplink, b.User.Uplink), countIf(a.User.IsRest())-countIf(b.User.IsRest()),
-			cmp.Compare(b.SentBytes+b.ReceivedBytes, a.SentBytes+a.ReceivedBytes), a.User.Host.Compare(b.User.Host), cmp.Compare(a.User.Policy, b.User.Policy))
+			cmp.Compare(b.SentBytes+b.ReceivedBytes, a.SentBytes+a.ReceivedBytes),
+			a.User.Host.Compare(b.User.Host), cmp.Compare(a.User.Policy, b.User.Policy))
 	})
 	rank := 0
 	for index, record := range records {
@@ -95,8 +97,10 @@ type TrafficMeter struct {
 func (m *TrafficMeter) AddTraffic(uplink mesh.UplinkIndex, segment mesh.SegmentID, host netip.Addr, id policy.ID, sentBytes, receivedBytes uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.hosts.addRecords(TrafficRecord{User: TrafficUser{Uplink: uplink, Host: host, Segment: segment}, SentBytes: sentBytes, ReceivedBytes: receivedBytes})
-	m.policies.addRecords(TrafficRecord{User: TrafficUser{Uplink: uplink, HasPolicy: true, Policy: id}, SentBytes: sentBytes, ReceivedBytes: receivedBytes})
+	record := TrafficRecord{User: TrafficUser{Uplink: uplink, Host: host, Segment: segment}, SentBytes: sentBytes, ReceivedBytes: receivedBytes}
+	m.hosts.addRecords(record)
+	record.User = TrafficUser{Uplink: uplink, HasPolicy: true, Policy: id}
+	m.policies.addRecords(record)
 }
 
 // fillInterval sets the traffic of interval, and empties m if isClosing. m may be nil.

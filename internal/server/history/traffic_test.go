@@ -41,7 +41,8 @@ func TestTrafficNamesTheLargestUsersAndKeepsTheTotal(t *testing.T) {
 		}
 	}
 	query.Prefix = netip.PrefixFrom(callerAddress, 32)
-	if result := searchStore(t, f.source.store, query, f.source.recorder.CopyInterval(f.Now)); len(result.HostTraffic) != 1 || len(result.PolicyTraffic) != 0 {
+	result = searchStore(t, f.source.store, query, f.source.recorder.CopyInterval(f.Now))
+	if len(result.HostTraffic) != 1 || len(result.PolicyTraffic) != 0 {
 		t.Errorf("hosts %+v and policies %+v, expected only %v", result.HostTraffic, result.PolicyTraffic, callerAddress)
 	}
 }

@@ -20,7 +20,9 @@ func (f *fakeSource) GetHistory(_ context.Context, request *pathmeshv1.GetHistor
 	period := &pathmeshv1.Period{StartTime: request.StartTime, EndTime: request.EndTime}
 	history := &pathmeshv1.GetHistoryResponse{Site: "east-1", Period: period}
 	history.HostTraffic = []*pathmeshv1.Traffic{{Uplink: "mpls", Host: "10.1.0.8", SentBytes: 1e6}}
-	history.PolicyTraffic = []*pathmeshv1.Traffic{{Uplink: "mpls", SentBytes: 9e9}, {Uplink: "mpls", Policy: markupName, SentBytes: 1e6, ReceivedBytes: 2e8}}
+	history.PolicyTraffic = []*pathmeshv1.Traffic{
+		{Uplink: "mpls", SentBytes: 9e9}, {Uplink: "mpls", Policy: markupName, SentBytes: 1e6, ReceivedBytes: 2e8},
+	}
 	from, to := newPathStatus("hub", "mpls", "").Path, newPathStatus("hub", "isp", "").Path
 	for _, source := range []string{"10.1.0.5:5004", "10.1.0.6:5004", "10.1.0.7:5004"} {
 		if !strings.HasPrefix(source, request.Address) {

@@ -92,7 +92,8 @@ func (c *numberedCall) checkLossless(tb testing.TB, description string, restart 
 		packetsByEchoCount[min(count, 2)]++
 	}
 	if packetsByEchoCount[0] > maxLostCount || packetsByEchoCount[2] > 0 {
-		tb.Errorf("%s: %d packets lost and %d duplicated, expected at most %d and 0", description, packetsByEchoCount[0], packetsByEchoCount[2], maxLostCount)
+		tb.Errorf("%s: %d packets lost and %d duplicated, expected at most %d and 0",
+			description, packetsByEchoCount[0], packetsByEchoCount[2], maxLostCount)
 	}
 }
 
