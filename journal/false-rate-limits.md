@@ -36,6 +36,7 @@ The changes against false limits had cost `bufferbloat` a third more critical ti
 ## What stands in the way
 
 - **Many small transfers behind a policer.** Those that are spared take what the others yield, so the loss stays, and is accepted as random after 1.5 s. `excess-demand` seed 12 then loses 17% for 10 s.
-  A policer delivers the same rate after a cut, and a lossy link less. Comparing a risk group's delivered rate would tell them apart, and was not built.
+  A policer delivers the same rate after a cut, and a lossy link less. Two more experiments while the delivered rate stays (`a322ee6a`) gained 8% on twelve seeds of that family, nearly all in seed 18, and none in seed 12.
+  They cost `heavy-trunk-loss` seed 4 a sixth more, so they were reverted.
 - **Foreign load of 90%** hides every cut, as in seed 18.
 - **A limit outlasts its cause by 3 to 7 s,** because it rises slowly at first, and flows that join the path meanwhile share it. That is the rest of `herd` seed 4.

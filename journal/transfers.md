@@ -47,7 +47,8 @@ The return to a throttled line is now preceded by a test (`b18dbf38`). With real
 | Copies of the transfer on a standby | It would use up the one replacement of a standby that P5 allows in 30 s |
 | Moving, with the former path as a paused second one | The way back would be no change by the letter of P5, but a user would see two within seconds |
 
-Only a transfer that has moved before is tested, so the spreading of parallel transfers takes no longer.
+Only a transfer that has moved before is tested, so the spreading of parallel transfers takes no longer. With the [changes to rate control](false-rate-limits.md), one run each, eight downloads
+had 17.1 to 18.1 Mbit/s on two lines of 10, and 18.1 on lines of 20 and 1. A download had at least 16.6 after each of eight stalls. Of five outages of a wired line, the first and the third paused the default flow for over 1 s.
 
 ## What stands in the way
 
