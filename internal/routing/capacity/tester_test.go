@@ -109,7 +109,8 @@ func (n *network) runFor(duration time.Duration) {
 
 // runTest returns capacity.VerdictNone if the tester starts no test.
 func (n *network) runTest(isOutbound, isInbound bool) capacity.Verdict {
-	n.local.StartTest(n.now, capacity.Request{Path: testedPath, Rate: transferRate, RoundTrip: 2 * n.delay, IsOutbound: isOutbound, IsInbound: isInbound})
+	request := capacity.Request{Path: testedPath, Rate: transferRate, RoundTrip: 2 * n.delay, IsOutbound: isOutbound, IsInbound: isInbound}
+	n.local.StartTest(n.now, request)
 	for ; ; n.runFor(tickInterval) {
 		if verdict, _ := n.local.GetVerdict(n.now, testedPath); verdict != capacity.VerdictPending {
 			return verdict

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -176,7 +175,7 @@ func (r *Ramp) reserve(now mesh.Time, priority int, demand wire.Demand) (result 
 		r.updateStatesLocked(now)
 	}
 	requested := r.recordRequestLocked(now, demand.Uplinks|demand.Alternatives)
-	windows := computeWindows(&r.states, requested, findEffectivePriority(&r.states, demand.Uplinks, priority), priority <= policy.LowestInteractivePriority)
+	windows := computeWindows(&r.states, requested, demand.Uplinks, priority)
 	available := demand.Uplinks &^ r.findClaimedUplinksLocked(now, priority)
 	var maxRoom units.Rate
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {

@@ -68,8 +68,10 @@ func findEffectivePriority(uplinks *[mesh.MaxUplinks]uplinkState, usable mesh.Up
 	return priority
 }
 
-// computeWindows divides the gateway's window among the uplinks that senders ask for, so that their queues grow alike.
-func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested mesh.UplinkSet, priority int, isInteractive bool) (windows [mesh.MaxUplinks]units.Rate) {
+// computeWindows divides the gateway's window among the uplinks that senders ask for. usable are those of the present demand.
+func computeWindows(uplinks *[mesh.MaxUplinks]uplinkState, requested, usable mesh.UplinkSet, priority int) (windows [mesh.MaxUplinks]units.Rate) {
+	isInteractive := priority <= policy.LowestInteractivePriority
+	priority = findEffectivePriority(uplinks, usable, priority)
 	var totalRate, totalIncrease, maxCapacity, squareSum, requestedCount float64
 	var weights [mesh.MaxUplinks]float64
 	hasResponse := false

@@ -19,6 +19,7 @@ type step struct {
 	first                    mesh.Path
 	second                   mesh.SecondPath
 	isTentative, cancelsMove bool
+	effectTime               mesh.Time
 }
 
 func drawStep(planner *selector.Planner, group *selector.Group) step {
@@ -30,7 +31,7 @@ func drawStep(planner *selector.Planner, group *selector.Group) step {
 	if !ok {
 		return step{}
 	}
-	return step{reason: decision.Reason, first: decision.Path, second: decision.Second, isTentative: plan.IsTentative}
+	return step{reason: decision.Reason, first: decision.Path, second: decision.Second, isTentative: plan.IsTentative, effectTime: plan.EffectTime}
 }
 
 func withService(g *selector.Group) {
@@ -78,7 +79,14 @@ func TestStep(t *testing.T) {
 		"pending target has died": {
 			newFailingGroup(voice, down, time.Second, good, newPath(isp2, 10, withDown)), modifiers{withPendingMove(isp2)}, failover,
 		},
-		"before the failover delay": {newFailingGroup(voice, failed, 2999*time.Millisecond), modifiers{withService}, step{}},
+		"before the failover delay": {
+			newFailingGroup(voice, failed, 2999*time.Millisecond), modifiers{withService},
+			step{reason: mesh.ReasonPathFailed, first: otherSite, effectTime: now.Add(time.Millisecond)},
+		},
+		"over a round trip before the failover delay": {newFailingGroup(voice, failed, 2500*time.Millisecond), modifiers{withService}, step{}},
+		"the failover delay restarts during a change of site": {
+			newFailingGroup(voice, failed, time.Minute), modifiers{withService, withStall, withPendingMove(otherSite)}, step{cancelsMove: true},
+		},
 		"at the failover delay": {
 			newFailingGroup(voice, failed, 3*time.Second), modifiers{withService}, step{reason: mesh.ReasonPathFailed, first: otherSite},
 		},

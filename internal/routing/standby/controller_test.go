@@ -21,8 +21,8 @@ func TestBothEndsCopyToOneTunnelUntilThePathAnswers(t *testing.T) {
 			t.Errorf("%d notices about a healthy path, expected none", noticeCount)
 		}
 		f.isTunnelFailed[mpls][mpls] = true
-		f.waitForStandby(detectionTimeout, backup, f.newTunnel(isp, isp))
-		f.expectStandbyFor(5*time.Second, session, f.newTunnel(isp, isp)) // The flows have moved by then.
+		f.waitForStandby(detectionTimeout, backup, f.newTunnel(isp))
+		f.expectStandbyFor(5*time.Second, session, f.newTunnel(isp)) // The flows have moved by then.
 		if rates := f.chooser.GetCopyRates(); rates != [mesh.MaxUplinks]units.Rate{isp: 200 * units.Kbit} {
 			t.Errorf("copy rates %v, expected both priorities on isp", rates)
 		}
@@ -43,13 +43,13 @@ func TestLostNoticesAreRepeated(t *testing.T) {
 		t.Fatalf("standby %+v at the owner, expected none without the chooser's notice", tunnel)
 	}
 	f.dropsNotices = false
-	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp, isp))
+	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp))
 }
 
 func TestOldOrMalformedNoticeStartsNoCopies(t *testing.T) {
 	f := newFixture(t, hubSite, lightRates)
 	f.isTunnelFailed[mpls][mpls] = true
-	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp, isp))
+	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp))
 	notice := f.chooser.notices[len(f.chooser.notices)-1]
 	f.runFor(tickInterval)
 	f.isTunnelFailed[mpls][mpls] = false
@@ -94,20 +94,20 @@ func TestPeerWithoutStandbysGetsNoCopiesAndFewNotices(t *testing.T) {
 func TestFailedStandbyIsReplacedAndAWorkingOneIsKept(t *testing.T) {
 	f := newFixture(t, hubSite, lightRates)
 	f.isTunnelFailed = [mesh.MaxUplinks][mesh.MaxUplinks]bool{mpls: {mpls: true}, isp: {lte: true}, lte: {lte: true}}
-	f.waitForStandby(detectionTimeout, backup, f.newTunnel(isp, isp))
+	f.waitForStandby(detectionTimeout, backup, f.newTunnel(isp))
 	f.isTunnelFailed[isp][isp] = true
-	f.waitForStandby(3*time.Second, session, f.newTunnel(lte, isp))
+	f.waitForStandby(3*time.Second, session, f.newTunnel(lte))
 	f.expectStandbyFor(time.Second, backup, noStandby) // The only tunnel is metered.
 
 	// The unmetered tunnel returns, but a standby that works may be replaced only once in a dwell time (P5).
 	f.isTunnelFailed[isp][isp] = false
-	f.expectStandbyFor(5*time.Second, session, f.newTunnel(lte, isp))
+	f.expectStandbyFor(5*time.Second, session, f.newTunnel(lte))
 	f.isTunnelFailed[mpls][mpls] = false
 	f.waitForStandby(3*time.Second, session, noStandby)
 	f.runFor(2 * time.Second)
 	f.isTunnelFailed[mpls][mpls] = true
 	f.runFor(detectionTimeout)
-	if tunnels := f.findStandbys(session); tunnels[0] == f.newTunnel(isp, isp) || tunnels[1] == f.newTunnel(isp, isp) {
+	if tunnels := f.findStandbys(session); tunnels[0] == f.newTunnel(isp) || tunnels[1] == f.newTunnel(isp) {
 		t.Errorf("standbys %+v in the next outage, expected the previous one or none", tunnels)
 	}
 }
@@ -116,8 +116,8 @@ func TestFailedStandbyIsReplacedAndAWorkingOneIsKept(t *testing.T) {
 func TestBranchesCopyAllFlowsOfASilentUplink(t *testing.T) {
 	f := newFixture(t, branchSite, standby.Rates{session: 5 * units.Mbit, backup: 5 * units.Mbit})
 	f.isTunnelFailed[mpls][mpls] = true
-	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp, isp))
-	f.waitForStandby(tickInterval, backup, f.newTunnel(isp, isp))
+	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp))
+	f.waitForStandby(tickInterval, backup, f.newTunnel(isp))
 }
 
 func TestHubAdmitsTheHigherPriorityFirstAndCountsWaitingLoadOnce(t *testing.T) {
@@ -126,7 +126,7 @@ func TestHubAdmitsTheHigherPriorityFirstAndCountsWaitingLoadOnce(t *testing.T) {
 		t.Error("the flows of a healthy path count as copied")
 	}
 	f.isTunnelFailed[mpls][mpls] = true
-	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp, isp))
+	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp))
 	if tunnel, isWaiting := f.owner.FindStandby(f.now, f.owner.getPath(), backup); tunnel != noStandby || !isWaiting {
 		t.Errorf("standby %+v and waiting %t for priority %d, expected that it waits for room", tunnel, isWaiting, backup)
 	}
@@ -135,5 +135,5 @@ func TestHubAdmitsTheHigherPriorityFirstAndCountsWaitingLoadOnce(t *testing.T) {
 			t.Errorf("priority %d with rate %v counts as copied: %t, expected that only for one with flows", priority, f.rates[priority], isCopied)
 		}
 	}
-	f.waitForStandby(time.Second, backup, f.newTunnel(isp, isp))
+	f.waitForStandby(time.Second, backup, f.newTunnel(isp))
 }

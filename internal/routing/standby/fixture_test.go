@@ -66,7 +66,8 @@ type fixture struct {
 
 func newFixture(tb testing.TB, chooserSite mesh.SiteID, rates standby.Rates) *fixture {
 	f := &fixture{tb: tb, now: mesh.Time(time.Hour), rates: rates, featureLevel: 5}
-	f.config = configtest.New(tb, int(ownerSite), policy.Spec{Name: "session", Priority: new(session)}, policy.Spec{Name: "backup", Priority: new(backup)})
+	f.config = configtest.New(tb, int(ownerSite),
+		policy.Spec{Name: "session", Priority: new(session)}, policy.Spec{Name: "backup", Priority: new(backup)})
 	f.owner, f.chooser = f.newSite(ownerSite), f.newSite(chooserSite)
 	f.owner.peer, f.chooser.peer = f.chooser, f.owner
 	f.owner.probes.ActivatePeer(f.now, chooserSite, mesh.Never)
@@ -167,8 +168,9 @@ func (f *fixture) findStandbys(priority int) (tunnels [2]mesh.Path) {
 	return tunnels
 }
 
-func (f *fixture) newTunnel(local, remote mesh.UplinkIndex) mesh.Path {
-	return mesh.Path{Site: f.chooser.id, Local: local, Remote: remote}
+// newTunnel returns the tunnel from an uplink of owner to the isp uplink of chooser.
+func (f *fixture) newTunnel(local mesh.UplinkIndex) mesh.Path {
+	return mesh.Path{Site: f.chooser.id, Local: local, Remote: isp}
 }
 
 // waitForStandby waits until both ends copy priority to expected, or neither copies it if that is the zero Path.

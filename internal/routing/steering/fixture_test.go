@@ -96,7 +96,9 @@ func newFixture(t *testing.T, delay time.Duration) *fixture {
 		}))
 	}
 	prober := probe.NewProber(mesh.Sharding{Count: 1}, f.shards[localSite-1])
-	f.Steering = New(f.now, Options{Config: genesis, Random: rand.New(rand.NewPCG(1, 0)), Prober: prober, Sender: f, Capacities: capacity.NewTester(nil)})
+	f.Steering = New(f.now, Options{
+		Config: genesis, Random: rand.New(rand.NewPCG(1, 0)), Prober: prober, Sender: f, Capacities: capacity.NewTester(nil),
+	})
 	f.SetFlowTable(new(flow.Table))
 	for _, relay := range genesis.Relays() {
 		prober.ActivatePeer(f.now, relay, mesh.Never)
