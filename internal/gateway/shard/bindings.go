@@ -11,8 +11,8 @@ import (
 // The routine updates of path groups grow with the rate of new flows, and are the first to saturate a hub's core. They wait in
 // a mailbox of their own, so that such an overload delays only them, and no move, no failover of the hub's flows and no edit.
 
-// maxBindingBatchSize routine updates take a few milliseconds, after which the other tasks run again.
-const maxBindingBatchSize = 512
+// maxBindingBatchSize routine updates take about 50 ms. A smaller batch would limit their rate, because the core pauses between wake-ups.
+const maxBindingBatchSize = maxCoreBatchSize
 
 // postMessage passes a copy of message to the core's thread.
 func (s *Shard) postMessage(readTime, arrivalTime mesh.Time, path mesh.Path, message []byte) {
