@@ -326,3 +326,24 @@ func TestPairOfThePreviousReleaseBecomesAClusterWithoutAMove(t *testing.T) {
 	f.getMember(id).IsPaused = true
 	f.waitForOtherMember(id, mesh.ReasonPathFailed, 300*time.Millisecond)
 }
+
+// The flow waits for a silent site of its service meanwhile, so its member's last round trip expires only near the end of that wait.
+func TestReopenedFlowWhoseMemberDiesAfterAnsweringIsDecidedInTime(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t)
+	f.applyEdit("update service service-1 sites=site-7")
+	tuple := newSourceTuple("172.16.0.2:80")
+	id := f.openLeasedTuple(f.source, tuple, "default", idleLease)
+	f.RunFor(3 * time.Second)
+	f.applyEdit("update service service-1 sites=site-7,site-2")
+	member := f.getMember(id)
+	failUplinks(f.Nodes[1], mpls, isp, lte)
+	f.source.Reboot(t)
+	id = f.openLeasedTuple(f.source, tuple, "default", idleLease)
+	f.RunFor(300 * time.Millisecond)
+	failUplinks(member, mpls, isp, lte)
+	f.waitUntil(mesh.MaxFailoverTime-300*time.Millisecond, "a decision", func() bool { return f.decisions[id].Path.Site != 0 })
+	if decided := f.getMember(id); decided == member || !slices.Contains(clusterMembers, decided.Site.ID) {
+		t.Errorf("the flow is at gateway %d, expected another member than %d", decided.Site.ID, member.Site.ID)
+	}
+}

@@ -89,3 +89,19 @@ func TestRebootedGatewayWhoseHostSendsFirstReachesTheCluster(t *testing.T) {
 		m.client.transferPackets(last, packet)
 	}
 }
+
+// The other member has neither the group nor the hub's sequence numbers. The hub's path is silent.
+func TestStandbyAtAnotherMemberDeliversThePacketsOfASilence(t *testing.T) {
+	m, member := newClusterMesh(t)
+	m.client.SetRetention(true)
+	m.client.openConnection(m.hub, pairTuple)
+	m.advanceTime(100 * time.Millisecond)
+	route, packets := m.client.findRoute(pairTuple), newPackets(pairTuple, 20)
+	standby := mesh.Standby{Path: mesh.Path{Site: otherMember, Local: 1, Remote: 1}, Policies: []uint32{route.Policy}, ResendTime: m.client.readTime()}
+	m.client.SetUplinkSockets(route.Paths.Primary.Local, nil)
+	m.client.injectPackets(packets[:10]...)
+	m.client.SetStandbys(route.Paths.Primary, []mesh.Standby{standby})
+	member.expectPackets(packets[:10]...)
+	m.client.transferPackets(member, packets[10:]...)
+	member.transferPackets(m.client, newPacket(pairTuple.Reverse(), 0))
+}

@@ -63,9 +63,7 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	mustWait := decision.Reason == mesh.ReasonPending
 	if t.setHolder(now, flow, getGroup(group)) {
 		mustWait = false
-		if t.groups.TestPaths(now, group) == nil {
-			flow.pending.key.holder.testTime = now
-		}
+		t.watchHolder(now, flow.pending.key.holder)
 	}
 	for _, site := range sites {
 		mustWait = t.awaitsSite(now, site, flow, decision) || mustWait
@@ -77,6 +75,18 @@ func (t *Table) awaitsAnswer(now mesh.Time, flow *Flow, decision mesh.Decision) 
 	t.groups.EndQuery(now, key)
 	flow.pending.mayBeHeld = len(sites) > 0 || flow.pending.key.holder != nil
 	return flow.pending.isQuerying || needsNewDecision
+}
+
+// watchHolder tests the paths of holder while its flows wait for other sites. It begins so long before their round trips
+// expire that the flows need no further holderTestTimeout if the paths fail meanwhile.
+func (t *Table) watchHolder(now mesh.Time, holder *Group) {
+	if t.getRoundTripAge(now, holder) < mesh.MaxRoundTripAge-holderTestTimeout {
+		holder.testTime = now
+		return
+	}
+	for path := range holder.Paths.ListFlowPaths() {
+		t.options.Selector.RequestRoundTrip(now, path)
+	}
 }
 
 // assumeSilentMember keeps a flow without a holder at the cluster of one of silentSites, if another member is live.
