@@ -169,6 +169,12 @@ func createInterface(name string, mtu, queueCount int, isLazy bool, inherited []
 		created.index = link.Attrs().Index
 		err = netlink.LinkSetTxQLen(link, deviceQueueLength)
 	}
+	if err == nil && isLazy {
+		// The default discipline would allocate rings of deviceQueueLength for all 256 possible queues: 50 MB. The device has its own.
+		err = netlink.QdiscReplace(&netlink.GenericQdisc{
+			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: created.index, Parent: netlink.HANDLE_ROOT}, QdiscType: "noqueue",
+		})
+	}
 	if err == nil {
 		_, err = configureInterface(name, created.index, mtu)
 	}

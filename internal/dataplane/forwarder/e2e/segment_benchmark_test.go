@@ -61,10 +61,17 @@ func startManySegments(tb testing.TB) (m *testMesh, client, server segmentHost) 
 	m.startDaemons()
 	m.waitForPing(client.namespace, serverIPv4)
 	for _, site := range []*testSite{m.client, m.server} {
+		waitUntil(tb, "every segment", site.hasAllSegments)
 		m.runCommand(site, "status --wait 30s")
 		site.waitUntilIdle()
 	}
 	return m, client, server
+}
+
+// hasAllSegments reports whether each segment of startManySegments has its routes, and a device that the gateway reads.
+func (s *testSite) hasAllSegments() bool {
+	return strings.Count(s.gateway.runScript("ip route show table all"), "default dev pmseg") == 2*config.MaxSegmentCount &&
+		strings.Count(s.gateway.runScript("ip -oneline link | grep pmseg || true"), "LOWER_UP") == config.MaxSegmentCount
 }
 
 // readCPUTime returns that of the site's gateway, in the scheduler's resolution.
@@ -173,10 +180,7 @@ func BenchmarkSegmentCrash(b *testing.B) {
 		samples["exit-s"] = append(samples["exit-s"], time.Since(startTime).Seconds())
 		m.startDaemon(m.client)
 		waitUntil(b, "every segment", func() bool {
-			routes := m.client.gateway.runScript("ip route show table all")
-			return strings.Count(routes, "default dev pmseg") == 2*config.MaxSegmentCount &&
-				strings.Count(m.client.gateway.runScript("ip -oneline link | grep pmseg"), "LOWER_UP") == config.MaxSegmentCount &&
-				client.tryScript("ping -n -c 1 -W 0.05 %s", serverIPv4)
+			return m.client.hasAllSegments() && client.tryScript("ping -n -c 1 -W 0.05 %s", serverIPv4)
 		})
 		samples["recovery-s"] = append(samples["recovery-s"], time.Since(startTime).Seconds())
 	}
