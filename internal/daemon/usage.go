@@ -85,7 +85,7 @@ func (r *usageReporter) readCore(_ mesh.Time, g *gateway.Gateway) {
 func (r *usageReporter) report(ctx context.Context) {
 	now, wallTime := clock.Read(), time.Now()
 	err := r.connect(ctx)
-	lostCount := r.daemon.dataPlane.Connections().CollectUsage(now, ctx.Err() != nil, func(records []conntrack.Usage) {
+	addRecords := func(records []conntrack.Usage) {
 		for index := range records {
 			usage := &records[index]
 			r.meter.AddTraffic(usage.Uplink, usage.Key.Segment, usage.Key.LocalEndpoint().Addr(), usage.Policy, usage.Sent.Bytes, usage.Received.Bytes)
@@ -93,7 +93,9 @@ func (r *usageReporter) report(ctx context.Context) {
 				r.exportUsage(now, wallTime, usage)
 			}
 		}
-	})
+	}
+	addRecords(r.daemon.breakout.TakeUsages())
+	lostCount := r.daemon.dataPlane.Connections().CollectUsage(now, ctx.Err() != nil, addRecords)
 	if lostCount > 0 {
 		r.lossLog.Do(func() {
 			r.daemon.logger.Warn("the history and IPFIX omit the bytes of some connections", "lost_record_count", lostCount)

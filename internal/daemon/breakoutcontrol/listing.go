@@ -3,8 +3,10 @@ package breakoutcontrol
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/breakout"
@@ -59,6 +61,22 @@ func (c *Controller) FindFlow(key flow.TupleKey) *flow.Info {
 		return new(found.Describe(clock.Read()))
 	}
 	return nil
+}
+
+// TakeUsages returns what the connections have carried, as the forwarder reports it for its own.
+func (c *Controller) TakeUsages() (records []conntrack.Usage) {
+	c.connectionMutex.Lock()
+	usages := c.connections.TakeUsages()
+	c.connectionMutex.Unlock()
+	for _, usage := range usages {
+		records = append(records, conntrack.Usage{
+			Key: usage.Key, Uplink: usage.Uplink, Policy: usage.Policy,
+			FirstSecond: uint32(usage.FirstTime.Sub(0) / time.Second), LastSecond: uint32(usage.LastTime.Sub(0) / time.Second),
+			Sent:     conntrack.Counts{Bytes: usage.SentBytes, Packets: usage.SentPackets},
+			Received: conntrack.Counts{Bytes: usage.ReceivedBytes, Packets: usage.ReceivedPackets},
+		})
+	}
+	return records
 }
 
 // ListCandidates is breakout.Selector.ListCandidates.

@@ -90,7 +90,7 @@ func (w *uplinkWorker) schedulePacket(packet *nfqueue.Packet) {
 			segment, tuple = status.SegmentByLink[packet.OutputLink], tuple.Reverse()
 		}
 		key := newKey(segment, tuple)
-		label.Route.Priority = w.trackPacket(now, status, key, len(packet.Data))
+		label.Route.Priority = w.trackPacket(now, status, key, len(packet.Data), isUpload)
 		label.FlowID, label.HostID = maphash.Comparable(fairnessSeed, key), maphash.Comparable(fairnessSeed, key.LocalAddress)+uint64(segment)
 	}
 	if isUpload && w.forwarder.ScheduleBreakout(now, w.index, &label) || !isUpload && w.scheduleDownload(now, &label) {
@@ -99,7 +99,7 @@ func (w *uplinkWorker) schedulePacket(packet *nfqueue.Packet) {
 }
 
 // trackPacket returns the priority of the packet with w.header.
-func (w *uplinkWorker) trackPacket(now mesh.Time, status *Status, key mesh.ConnectionKey, size int) uint8 {
+func (w *uplinkWorker) trackPacket(now mesh.Time, status *Status, key mesh.ConnectionKey, size int, isUpload bool) uint8 {
 	w.connectionMutex.Lock()
 	defer w.connectionMutex.Unlock()
 	connection := w.connections.Find(key)
@@ -113,7 +113,7 @@ func (w *uplinkWorker) trackPacket(now mesh.Time, status *Status, key mesh.Conne
 		w.classifyConnection(status.Config, connection)
 	}
 	connection.HasEnded = connection.HasEnded || w.header.TCPFlags&(ippacket.FlagFIN|ippacket.FlagRST) != 0
-	connection.CountPacket(now, size)
+	connection.CountPacket(now, size, isUpload)
 	return connection.Priority
 }
 

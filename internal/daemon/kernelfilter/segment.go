@@ -121,10 +121,11 @@ func (b *rulesetBuilder) addSegmentRules() {
 // addSegmentEntryRules keeps the segments out of each other's tracked connections and reassembly queues, and marks their packets.
 func (b *rulesetBuilder) addSegmentEntryRules() {
 	tracking := b.addChain("segment_tracking", nftables.ChainHookPrerouting, priorityFirst+1)
+	b.addForgedReplyRules(tracking)
 	b.addRule(tracking, b.addDispatch("track", expr.MetaKeyIIFNAME, func(segment *Segment, chain *nftables.Chain) {
 		b.addSharedServiceTracking(segment, chain)
 		b.addBreakoutTracking(segment, chain)
-		b.addRule(chain, clause{&expr.Notrack{}})
+		b.addRule(chain, skipTracking)
 	}))
 	// The mark is set last, so that it survives another table that overwrites the whole mark.
 	marking := b.addChain("segment_marking", nftables.ChainHookPrerouting, priorityLast-1)
@@ -286,12 +287,19 @@ func (b *rulesetBuilder) addInterfaceMap(name string, key expr.MetaKey, selectVe
 		addElements(b.spec.Segments[index].listInterfaces(), selectVerdict(&b.spec.Segments[index]))
 	}
 	set := &nftables.Set{
-		Table: b.table, Name: name + "_by_interface", IsMap: true,
+		Table: b.table, Name: name + "_by_interface", IsMap: true, Size: uint32(2 * len(elements)), // With a size, the kernel selects a faster hash table.
 		KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian, DataType: nftables.TypeVerdict,
 	}
 	_ = b.conn.AddSet(set, elements)
-	return clause{
-		&expr.Meta{Key: key, Register: register},
-		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID, IsDestRegSet: true, DestRegister: unix.NFT_REG_VERDICT},
+	// A packet of the default segment meets ten such maps. A few comparisons cost it less than one lookup.
+	const maxComparisonCount = 3
+	statement, defaultNames := clause{&expr.Meta{Key: key, Register: register}}, append([]string{b.spec.DeviceName}, b.spec.LANs...)
+	for _, defaultName := range defaultNames[:min(len(defaultNames), maxComparisonCount)] {
+		padded := padInterfaceName(defaultName)
+		if !slices.ContainsFunc(elements, func(element nftables.SetElement) bool { return slices.Equal(element.Key, padded) }) {
+			statement = append(statement, &expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: padded}, statement[0])
+		}
 	}
+	return append(statement,
+		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID, IsDestRegSet: true, DestRegister: unix.NFT_REG_VERDICT})
 }

@@ -70,7 +70,7 @@ func (d *DownloadRate) Advance(now mesh.Time, meshSize, breakoutSize int) units.
 	// A delay that stays as it was after a cut is that of a longer route, and one beside little traffic has another cause.
 	case delay > d.cutDelay+maxDownloadDelay && arrivalRate > max(d.minRate, d.rate/2):
 		d.cutDelay = delay
-		d.cutRate(now, arrivalRate)
+		d.cutRate(now, slices.Max(d.arrivalRates[:])) // The queue may have begun only in the latest interval.
 	}
 	return units.Rate(8 * max(d.rate-d.meshRate, minBreakoutShare*d.rate) / capacityShare)
 }

@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// MaxConnectionCount is the kernel's default for its own table, and takes about 50 MB.
+	// MaxConnectionCount is the kernel's default for its own table, and takes about 80 MB.
 	MaxConnectionCount = 1 << 18
 	// A connection is forgotten after these times without a packet. The kernel keeps its uplink, so its next packet restores it.
 	tcpIdleTimeout, otherIdleTimeout, endedTimeout = 10 * time.Minute, 30 * time.Second, 2 * time.Second
 	// sweepCount connections are checked for that at each tick, so all are within 7 s.
 	sweepCount = 1024
+	// A connection's Usage is due after these times, as that of a flow of the mesh is.
+	usageActiveTimeout, usageIdleTimeout = 30 * time.Second, 3 * time.Second
 	// rateInterval is the least time over which a connection's rate is measured.
 	rateInterval = time.Second
 )
@@ -34,10 +36,28 @@ type Connection struct {
 	activityTime, rateTime mesh.Time
 	byteCount              int // since rateTime
 	rate                   units.Rate
+	usage                  Usage // since the last one that was reported
+}
+
+// Usage is what a connection has carried in a period.
+type Usage struct {
+	Key                                                    mesh.ConnectionKey
+	Uplink                                                 mesh.UplinkIndex
+	Policy                                                 policy.ID
+	FirstTime, LastTime                                    mesh.Time
+	SentBytes, SentPackets, ReceivedBytes, ReceivedPackets uint64
 }
 
 // CountPacket takes a packet of either direction.
-func (c *Connection) CountPacket(now mesh.Time, size int) {
+func (c *Connection) CountPacket(now mesh.Time, size int, isSent bool) {
+	if c.usage.FirstTime == 0 {
+		c.usage.FirstTime = now
+	}
+	if isSent {
+		c.usage.SentBytes, c.usage.SentPackets = c.usage.SentBytes+uint64(size), c.usage.SentPackets+1
+	} else {
+		c.usage.ReceivedBytes, c.usage.ReceivedPackets = c.usage.ReceivedBytes+uint64(size), c.usage.ReceivedPackets+1
+	}
 	if elapsed := now.Sub(c.rateTime); elapsed >= rateInterval {
 		c.rate, c.rateTime, c.byteCount = units.Rate(8*float64(c.byteCount)/elapsed.Seconds()), now, 0
 	}
@@ -77,6 +97,7 @@ type Connections struct {
 	indexByKey  map[mesh.ConnectionKey]int32
 	freeIndexes []int32
 	sweepIndex  int
+	usages      []Usage // see TakeUsages
 }
 
 // Find returns nil if there is no connection with key.
@@ -93,6 +114,7 @@ func (t *Connections) Add(now mesh.Time, added *Connection) *Connection {
 	index, exists := t.indexByKey[added.Key]
 	switch last := len(t.freeIndexes) - 1; {
 	case exists:
+		t.reportUsage(&t.entries[index])
 	case last >= 0:
 		index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
 	case len(t.entries) == MaxConnectionCount:
@@ -110,6 +132,7 @@ func (t *Connections) Add(now mesh.Time, added *Connection) *Connection {
 // Remove forgets the connection with key, if there is one.
 func (t *Connections) Remove(key mesh.ConnectionKey) {
 	if index, exists := t.indexByKey[key]; exists {
+		t.reportUsage(&t.entries[index])
 		delete(t.indexByKey, key)
 		t.entries[index], t.freeIndexes = Connection{}, append(t.freeIndexes, index)
 	}
@@ -126,12 +149,27 @@ func (t *Connections) Scan(cursor int, visit func(*Connection) bool) (nextCursor
 	return cursor
 }
 
-// Sweep forgets some of the idle connections. It must be called each TickInterval.
+// Sweep forgets some of the idle connections, and reports the usage that is due. It must be called each TickInterval.
 func (t *Connections) Sweep(now mesh.Time) {
 	t.sweepIndex = t.Scan(t.sweepIndex, func(connection *Connection) bool {
 		if connection.hasExpired(now) {
 			t.Remove(connection.Key)
+		} else if now.Sub(connection.activityTime) >= usageIdleTimeout || now.Sub(connection.usage.FirstTime) >= usageActiveTimeout {
+			t.reportUsage(connection)
 		}
 		return true
 	})
+}
+
+func (t *Connections) reportUsage(connection *Connection) {
+	if usage := connection.usage; usage.FirstTime != 0 && len(t.usages) < MaxConnectionCount {
+		usage.Key, usage.Uplink, usage.Policy, usage.LastTime = connection.Key, connection.Decision.Path.Local, connection.Policy, connection.activityTime
+		t.usages, connection.usage = append(t.usages, usage), Usage{}
+	}
+}
+
+// TakeUsages returns what has been reported since the last call.
+func (t *Connections) TakeUsages() (usages []Usage) {
+	usages, t.usages = t.usages, nil
+	return usages
 }

@@ -56,6 +56,7 @@ func TestBreakoutFlowsAreListedExplainedAndRecorded(t *testing.T) {
 	call := client.startStream(streamOptions{address: internetIPv4, port: privatePort, size: 100, interval: 50 * time.Millisecond})
 	defer call.stopSending()
 	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* policy internet\n.* on isp > Internet: no sample broke`)
+	m.waitForOutput("history", `isp +10.0.6.2.*cards`) // among the hosts with the most bytes
 	m.failInternet(m.client, "isp")
 	m.waitForOutput("flows --segment cards", `mpls > Internet .*path_failed .*udp`)
 	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* path_failed +isp > Internet.* mpls > Internet`)

@@ -92,6 +92,7 @@ type costMeter struct {
 	client   *namespace
 	sender   net.Conn
 	receiver *net.UDPConn
+	stream net.Conn
 }
 
 func newCostMeter(m *testMesh, client, server *namespace, address string, port int) *costMeter {
@@ -101,7 +102,21 @@ func newCostMeter(m *testMesh, client, server *namespace, address string, port i
 		meter.sender, err = net.Dial("udp", net.JoinHostPort(address, fmt.Sprint(port)))
 		return err
 	})
+	server.serveName(port, "echo")
+	waitUntil(m.tb, "a connection", func() bool {
+		_, meter.stream = client.fetchName(address, port, 0)
+		return meter.stream != nil
+	})
 	return meter
+}
+
+// measureStream returns the CPU time that both gateways' processes take for 4 MB of TCP in each direction.
+func (c *costMeter) measureStream() float64 {
+	startTime := c.mesh.client.readCPUTime() + c.mesh.server.readCPUTime()
+	if !isEchoed(c.stream, "", 4<<20, transferTimeout) {
+		c.mesh.tb.Fatal("the transfer failed")
+	}
+	return float64(c.mesh.client.readCPUTime() + c.mesh.server.readCPUTime() - startTime)
 }
 
 // measurePacket returns the CPU time in ns that one packet takes in both gateways' processes, and in its sender's system call.
@@ -135,7 +150,7 @@ func (c *costMeter) measurePacket() (gatewayTime, senderTime float64) {
 	return gatewayTime / burstCount / burstSize, senderTime / burstCount / burstSize
 }
 
-// BenchmarkSegments reports what the most segments and 10,000 domains add to the CPU time of a small packet, in percent of the time without them.
+// BenchmarkSegments reports what the most segments and 10,000 domains add to the CPU time of a small packet and of a stream, in percent of the time without them.
 // A shared machine's speed changes by more than that within seconds. So an iteration takes the variants within 0.1 s, and the result is
 // the median of the differences. "none" is a second flow without segments, and shows the method's error. Give it 300 iterations.
 func BenchmarkSegments(b *testing.B) {
@@ -159,6 +174,10 @@ func BenchmarkSegments(b *testing.B) {
 					otherGatewayTime, otherSenderTime := meter.measurePacket()
 					samples[name+"-%"] = append(samples[name+"-%"], 100*((otherGatewayTime+otherSenderTime)/(gatewayTime+senderTime)-1))
 					samples[name+"-sender-ns"] = append(samples[name+"-sender-ns"], otherSenderTime-senderTime)
+				}
+				streamTime := reference.measureStream()
+				for name, meter := range meters {
+					samples[name+"-stream-%"] = append(samples[name+"-stream-%"], 100*(meter.measureStream()/streamTime-1))
 				}
 			}
 			for unit, values := range samples {
