@@ -146,7 +146,8 @@ func NewApplications(specs []ApplicationSpec) (a *Applications, err error) {
 		}
 	}
 	slices.SortFunc(a.resolvers, netip.Prefix.Compare)
-	if a.resolvers = slices.Compact(a.resolvers); domainCount > maxDomainCount || entryCount > maxMatchEntryCount || len(a.resolvers) > maxResolverCount {
+	a.resolvers = slices.Compact(a.resolvers)
+	if domainCount > maxDomainCount || entryCount > maxMatchEntryCount || len(a.resolvers) > maxResolverCount {
 		return nil, fmt.Errorf("the applications have %d domains, %d other values and %d different resolvers, expected at most %d, %d and %d",
 			domainCount, entryCount, len(a.resolvers), maxDomainCount, maxMatchEntryCount, maxResolverCount)
 	}

@@ -22,7 +22,8 @@ func TestDomainsAreReadAsPeopleTypeThem(t *testing.T) {
 		strings.Repeat("a", 64): "labels of 1 to 63", strings.Repeat("a.", 128): "exceeds the maximum", "a\u200db.example": "invalid domain",
 	} {
 		var domain Domain
-		if err := domain.UnmarshalText([]byte(text)); string(domain) != expected && (err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(expected, " ")) {
+		err, expectsError := domain.UnmarshalText([]byte(text)), strings.Contains(expected, " ")
+		if expectsError && !strings.Contains(fmt.Sprint(err), expected) || !expectsError && string(domain) != expected {
 			t.Errorf("%q: domain %q and error %v, expected %q", text, domain, err, expected)
 		}
 	}

@@ -82,7 +82,8 @@ func (w *Watcher) SetInput(applications *policy.Applications, segmentByLink map[
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous, resolvers := w.input.Swap(&input{applications, segmentByLink}), applications.ListResolvers()
-	if w.isClosed || w.isInstalled && slices.Equal(resolvers, previous.applications.ListResolvers()) && maps.Equal(segmentByLink, previous.segmentByLink) {
+	isSame := slices.Equal(resolvers, previous.applications.ListResolvers()) && maps.Equal(segmentByLink, previous.segmentByLink)
+	if w.isClosed || w.isInstalled && isSame {
 		return
 	}
 	var err error

@@ -178,7 +178,7 @@ func (v *Inventory) addInstalledPrefixes(k *kernel) {
 		}
 	}
 	known := newPrefixSet(v.listAllPrefixes())
-	v.Remote = config.SortPrefixes(append(v.Remote, slices.DeleteFunc(remote, func(prefix netip.Prefix) bool { return known.hasMember(prefix) })...))
+	v.Remote = config.SortPrefixes(append(v.Remote, slices.DeleteFunc(remote, known.hasMember)...))
 }
 
 func (v Inventory) listOwnPrefixes() []netip.Prefix { return slices.Concat(v.Site, v.Served) }

@@ -102,7 +102,8 @@ func (e encoder) encodeBreakoutCandidate(selected *policy.Policy, uplink *breako
 	candidate := steering.Candidate{IsPermitted: uplink.IsPermitted, IsReady: true}
 	candidate.Path, candidate.State = mesh.NewBreakoutPath(uplink.Uplink), probe.StateDown
 	if uplink.IsAlive {
-		candidate.State, candidate.Metrics, candidate.SampleCount, candidate.MeasurementAge = probe.StateAlive, uplink.Metrics, uplink.SampleCount, uplink.Age
+		candidate.State, candidate.Metrics = probe.StateAlive, uplink.Metrics
+		candidate.SampleCount, candidate.MeasurementAge = uplink.SampleCount, uplink.Age
 	}
 	message := &pathmeshv1.Candidate{
 		Status: e.encodePathStatus(&candidate.PathStatus), Exclusion: describeExclusion(&candidate),

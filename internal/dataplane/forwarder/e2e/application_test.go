@@ -125,12 +125,12 @@ func TestPolicyByDomainBreaksOutTheFirstPacket(t *testing.T) {
 	})
 	m.restartSite(m.client, os.Kill)
 	m.waitForPing(m.client.host, serverIPv4)
-	guest.waitForSource(1, 0, sources[1])
+	guest.waitForSource(1, sources[1])
 
 	// The policy precedes the denial, and still does not lift it.
 	m.submitEdit(m.client, "policy add no-guests action=deny match.segments=guest match.dst_ports="+fmt.Sprint(privatePort))
 	guest.expectFirstConnection(internetAddresses, "")
-	cards.waitForSource(0, 0, sources[0])
+	cards.waitForSource(0, sources[0])
 }
 
 func TestPolicyByDomainSelectsAMeshPathForTheFirstPacket(t *testing.T) {

@@ -57,7 +57,7 @@ func TestBreakoutFlowsAreListedExplainedAndRecorded(t *testing.T) {
 	defer call.stopSending()
 	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* policy internet\n.* on isp > Internet: no sample broke`)
 	m.waitForOutput("history", `isp +10.0.6.2.*cards`) // among the hosts with the most bytes
-	m.failInternet(m.client, "isp")
+	m.failInternet()
 	m.waitForOutput("flows --segment cards", `mpls > Internet .*path_failed .*udp`)
 	m.waitForOutput("history 10.0.6.2", `udp 10.0.6.2.* path_failed +isp > Internet.* mpls > Internet`)
 	m.waitForOutput("history 10.0.6.2:40000", `tcp 10.0.6.2:40000.* path_failed.* isp > Internet`)
@@ -69,17 +69,17 @@ func TestBreakoutDecidesNothingByOldEvidenceOrWithoutItsData(t *testing.T) {
 	m.addBreakoutPolicy("allow_relay=false --allow all")
 	m.waitForBreakout()
 	client := segmentHost{m.client.host, m.client, "default"}
-	established := client.waitForSource(0, 0, "198.19.6.2")
+	established := client.waitForSource(0, "198.19.6.2")
 
 	// P3 and P4: the first packets that have waited for a paused gateway do not take the uplink that failed meanwhile.
 	m.underlay.runScript("nft add rule inet faults arrival iifname isp6 tcp dport %d 'tcp flags == syn' counter", privatePort)
 	_ = m.client.daemon.command.Process.Signal(syscall.SIGSTOP)
-	m.failInternet(m.client, "isp")
+	m.failInternet()
 	for endTime := time.Now().Add(3 * time.Second); time.Now().Before(endTime); {
 		client.fetchName(internetIPv4, privatePort, 0)
 	}
 	_ = m.client.daemon.command.Process.Signal(syscall.SIGCONT)
-	moved := client.waitForSource(0, 0, "198.18.6.2")
+	moved := client.waitForSource(0, "198.18.6.2")
 	if rules := m.underlay.runScript("nft list chain inet faults arrival"); !strings.Contains(rules, "counter packets 0 ") {
 		t.Errorf("a connection started on the failed uplink:\n%s", rules)
 	}
@@ -111,5 +111,5 @@ func TestBreakoutDecidesNothingByOldEvidenceOrWithoutItsData(t *testing.T) {
 		t.Errorf("a gateway that is catching up let a connection reach %q", line)
 	}
 	m.underlay.runScript("nft flush chain inet faults transit")
-	client.waitForSource(0, 0, "198.19.6.2")
+	client.waitForSource(0, "198.19.6.2")
 }

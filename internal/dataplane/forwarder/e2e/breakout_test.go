@@ -29,18 +29,18 @@ func (m *testMesh) addBreakoutPolicy(fields string) {
 		internetIPv4, internetIPv6, privatePort, fields))
 }
 
-// failInternet silently drops what the site's uplink sends to the Internet. Its tunnels keep working.
-func (m *testMesh) failInternet(site *testSite, uplink string) {
-	m.underlay.runScript("nft add rule inet faults arrival iifname %s%d icmpv6 type != '{ 135, 136 }' drop;"+
-		"nft add rule inet faults arrival iifname %[1]s%[2]d meta l4proto != icmpv6 drop", uplink, site.id)
+// failInternet silently drops what the client's uplink "isp" sends to the Internet. Its tunnels keep working.
+func (m *testMesh) failInternet() {
+	m.underlay.runScript("nft add rule inet faults arrival iifname isp%d icmpv6 type != '{ 135, 136 }' drop;"+
+		"nft add rule inet faults arrival iifname isp%[1]d meta l4proto != icmpv6 drop", m.client.id)
 }
 
 // waitForSource connects to the Internet until the server sees the expected address, and returns that connection.
-func (h segmentHost) waitForSource(family, sourcePort int, expected string) (connection net.Conn) {
+func (h segmentHost) waitForSource(family int, expected string) (connection net.Conn) {
 	h.tb.Helper()
 	waitUntil(h.tb, fmt.Sprintf("a connection from %v that leaves as %s", h, expected), func() bool {
 		var line string
-		line, connection = h.fetchName(internetAddresses[family], privatePort, sourcePort)
+		line, connection = h.fetchName(internetAddresses[family], privatePort, 0)
 		return line == "internet "+expected
 	})
 	return connection
@@ -76,11 +76,11 @@ func TestBreakoutFailsOverAndResets(t *testing.T) {
 	m.checkTransfersOutlastRestart(m.client, connections)
 	m.waitForBreakout()
 
-	m.failInternet(m.client, "isp")
+	m.failInternet()
 	var moved []net.Conn
 	for _, client := range clients {
 		for family, expected := range m.client.listUplinkAddresses("mpls") {
-			moved = append(moved, client.waitForSource(family, 0, expected))
+			moved = append(moved, client.waitForSource(family, expected))
 		}
 	}
 	for index, connection := range connections {
@@ -147,8 +147,8 @@ func TestBreakoutFallsBackToAHubAndLeaksNothing(t *testing.T) {
 		newMarkedSender(sender, marker, "unsolicited", netip.MustParseAddr(source), listHostAddresses(clientSite, 2)).sendRound(0)
 	}
 
-	m.failInternet(m.client, "isp")
-	viaHub := client.waitForSource(1, 0, hubAddresses[1])
+	m.failInternet()
+	viaHub := client.waitForSource(1, hubAddresses[1])
 	m.underlay.runScript("nft flush chain inet faults arrival")
 	m.waitForBreakout()
 	if !isEchoed(viaHub, "hub", 10, transferTimeout) {
@@ -167,8 +167,8 @@ func TestBreakoutFallsBackToAHubAndLeaksNothing(t *testing.T) {
 	_ = m.client.daemon.command.Process.Signal(syscall.SIGCONT)
 
 	m.submitEdit(m.client, "policy set internet allow_relay=false --allow all")
-	client.waitForSource(0, 0, "198.19.6.2")
-	m.failInternet(m.client, "isp")
+	client.waitForSource(0, "198.19.6.2")
+	m.failInternet()
 	waitUntil(t, "the suspicion", func() bool { return !strings.Contains(m.client.fetchMetrics(), `policy="internet",uplink=`) })
 	if line, _ := client.fetchName(internetIPv4, privatePort, 0); line != "" {
 		t.Errorf("a policy without allow_relay reached %q", line)

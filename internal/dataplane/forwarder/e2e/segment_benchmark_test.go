@@ -92,7 +92,7 @@ type costMeter struct {
 	client   *namespace
 	sender   net.Conn
 	receiver *net.UDPConn
-	stream net.Conn
+	stream   net.Conn
 }
 
 func newCostMeter(m *testMesh, client, server *namespace, address string, port int) *costMeter {
@@ -150,7 +150,8 @@ func (c *costMeter) measurePacket() (gatewayTime, senderTime float64) {
 	return gatewayTime / burstCount / burstSize, senderTime / burstCount / burstSize
 }
 
-// BenchmarkSegments reports what the most segments and 10,000 domains add to the CPU time of a small packet and of a stream, in percent of the time without them.
+// BenchmarkSegments reports what the most segments and 10,000 domains add to the CPU time of a small packet and of a stream,
+// in percent of the time without them.
 // A shared machine's speed changes by more than that within seconds. So an iteration takes the variants within 0.1 s, and the result is
 // the median of the differences. "none" is a second flow without segments, and shows the method's error. Give it 300 iterations.
 func BenchmarkSegments(b *testing.B) {
