@@ -61,7 +61,7 @@ Avoidable time of all flows, one run each:
 | First version | 0.674% | 0.771% |
 | It, with member standbys only for priorities 0 to 3 | 0.542% | |
 | It, without any standby | 0.507% | |
-| Flows and copies keep their trunks (`78409d03`) | 0.238% | BIGRESULT |
+| Flows and copies keep their trunks (`78409d03`) | 0.238% | Not measured |
 | That, without any standby | 0.257% | |
 
 I first blamed the copies for the overload. But it remained without them: a failover drew its target over all uplinks of the next member, and had been exempted from grants.
