@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"path/filepath"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,8 +25,11 @@ func (d *daemon) startNameLearning() (*dnswatch.Watcher, *dnsnames.Table) {
 		Names: names, Path: filepath.Join(d.settings.RuntimeDirectory, learnedNamesFileName), Logger: d.logger,
 		SetProblem: func(err error) { d.problems.SetProblem(readiness.CauseApplications, err) },
 	})
-	d.addCleanup(watcher.Close)
+	// The kernel takes tens of milliseconds to delete the table, so that must precede the cleanups, during which a restart pauses traffic.
+	closeWatcher := sync.OnceFunc(watcher.Close)
+	d.addCleanup(closeWatcher)
 	d.addTask(func(ctx context.Context) error {
+		defer closeWatcher()
 		watcher.Run(ctx)
 		return nil
 	})

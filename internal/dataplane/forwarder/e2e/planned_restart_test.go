@@ -116,7 +116,7 @@ var inventorySiteCount = flag.Int("inventory-sites", siteCount, "number of sites
 func BenchmarkPlannedRestart(b *testing.B) {
 	m := newMesh(b, meshOptions{editInventory: func(inventory *config.InventorySpec) { addAbsentSites(inventory, *inventorySiteCount, 1) }})
 	m.startDaemons()
-	m.submitEdit(m.client, "settings set log_level=info") // A start then reads a stored version too.
+	m.submitEdit(m.client, "application add crm domains=crm.example resolvers=10.0.1.53") // This adds a stored version, and a table.
 	m.measureRestarts(b, map[string]func(){
 		"in-place": func() { m.restartInPlace(m.client, "gateway started") },
 		"stop-start": func() {
