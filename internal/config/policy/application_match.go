@@ -51,11 +51,11 @@ func (s *Set) BindApplications(applications *Applications) (*Set, error) {
 type applicationIndex struct {
 	applications    *Applications
 	restrictedRules ruleSet
-	acceptedByRule  map[int]*ApplicationSet // of restrictedRules
+	acceptedByRule  []*ApplicationSet // nil outside restrictedRules
 }
 
 func newApplicationIndex(policies []*Policy, policyIndexes []int, applications *Applications) applicationIndex {
-	index := applicationIndex{applications, newRuleTable(1, len(policyIndexes)).words, map[int]*ApplicationSet{}}
+	index := applicationIndex{applications, newRuleTable(1, len(policyIndexes)).words, make([]*ApplicationSet, len(policyIndexes))}
 	for ruleIndex, policyIndex := range policyIndexes {
 		if names := policies[policyIndex].ListApplications(); names != nil {
 			index.restrictedRules.addRule(ruleIndex)

@@ -27,8 +27,6 @@ const (
 	// The file is written at most each minSaveInterval, and for at most one part in saveCostFactor of the time.
 	minSaveInterval = time.Second
 	saveCostFactor  = 100
-	// tcpLengthSize bytes precede each message in a TCP stream.
-	tcpLengthSize = 2
 )
 
 // Options configures a Watcher.
@@ -43,10 +41,12 @@ type Options struct {
 
 // Watcher is idle while no application has a domain. It is safe for concurrent use.
 type Watcher struct {
-	options Options
-	input   atomic.Pointer[input]
-	changes chan struct{} // of Names
-	reader  sync.WaitGroup
+	options  Options
+	input    atomic.Pointer[input]
+	changes  chan struct{} // of Names
+	reader   sync.WaitGroup
+	streams  dnsnames.Streams // belongs to the reader
+	restorer sync.WaitGroup
 
 	mutex       sync.Mutex
 	table       kernelfilter.DNSTable
@@ -60,8 +60,15 @@ type input struct {
 	segmentByLink map[int]mesh.SegmentID
 }
 
-// New restores the names of the previous process. The caller must call Close.
+// New begins to restore the names of the previous process, which a planned restart must not wait for. The caller must call Close.
 func New(options Options) *Watcher {
+	w := &Watcher{options: options, changes: make(chan struct{}, 1), isInstalled: true}
+	w.input.Store(new(input))
+	w.restorer.Go(func() { restoreNames(options) })
+	return w
+}
+
+func restoreNames(options Options) {
 	var entries []dnsnames.Entry
 	content, err := os.ReadFile(options.Path)
 	if err == nil {
@@ -72,9 +79,6 @@ func New(options Options) *Watcher {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("the learned addresses of the applications are lost", "path", options.Path, "error", err)
 	}
-	w := &Watcher{options: options, changes: make(chan struct{}, 1), isInstalled: true}
-	w.input.Store(new(input))
-	return w
 }
 
 // SetInput takes the segment of each LAN by the index of its interface. It returns once the kernel passes their answers to the Watcher.
@@ -124,12 +128,21 @@ func (w *Watcher) learnNames(packet *nfqueue.Packet) {
 	if !isToLAN || packet.InputLink == packet.OutputLink || !header.Parse(packet.Data) {
 		return
 	}
-	message := header.GetTransportPayload(packet.Data)
-	if header.Tuple.Protocol == policy.ProtocolTCP {
-		message = message[min(tcpLengthSize, len(message)):]
+	messages := [][]byte{header.GetTransportPayload(packet.Data)}
+	if tuple := header.Tuple; tuple.Protocol == policy.ProtocolTCP {
+		key := mesh.NewConnectionKey(segment, uint8(tuple.Protocol), tuple.Destination, tuple.Source)
+		if header.TCPFlags&ippacket.FlagSYN != 0 {
+			header.TCPSequence++
+			w.streams.Open(key, header.TCPSequence)
+		}
+		if messages = w.streams.ListMessages(key, header.TCPSequence, messages[0]); header.TCPFlags&(ippacket.FlagFIN|ippacket.FlagRST) != 0 {
+			w.streams.Close(key)
+		}
 	}
-	if w.options.Names.Learn(segment, header.Tuple.Source.Addr(), dnsnames.ParseAnswer(message), current.applications) {
-		wakeup.Send(w.changes)
+	for _, message := range messages {
+		if w.options.Names.Learn(segment, header.Tuple.Source.Addr(), dnsnames.ParseAnswer(message), current.applications) {
+			wakeup.Send(w.changes)
+		}
 	}
 }
 
@@ -151,6 +164,7 @@ func (w *Watcher) Run(ctx context.Context) {
 
 // saveNames does not wait for a disk, because the file need not outlast a reboot.
 func (w *Watcher) saveNames() {
+	w.restorer.Wait()
 	content, err := json.Marshal(w.options.Names.ListEntries())
 	if err == nil {
 		err = os.WriteFile(w.options.Path+".new", content, 0o600)

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 )
 
-// maxNameCount bounds a chain of aliases, as resolvers do.
-const maxNameCount = 16
+// maxNameCount bounds a chain of aliases, as resolvers do. maxRecordCount bounds the time for which an answer is held.
+const maxNameCount, maxRecordCount = 16, 256
 
 // Answer is what a DNS response says about the name in its question.
 type Answer struct {
@@ -42,7 +42,8 @@ func ParseAnswer(message []byte) (answer Answer) {
 	records := readRecords(&parser)
 	for name := formatName(question.Name); name != "" && len(answer.Names) < maxNameCount && !slices.Contains(answer.Names, name); {
 		owner := name
-		answer.Names, name = append(answer.Names, owner), ""
+		// Only the last name has addresses. Those beside an alias are the choice of its owner, and say nothing about its target.
+		answer, name = Answer{Names: append(answer.Names, owner)}, ""
 		for _, entry := range records {
 			if entry.owner == owner && entry.address.IsValid() {
 				answer.Addresses = append(answer.Addresses, entry.address)
@@ -58,13 +59,13 @@ func ParseAnswer(message []byte) (answer Answer) {
 func readRecords(parser *dnsmessage.Parser) (records []record) {
 	for {
 		resource, err := parser.Answer()
-		if err != nil {
+		if err != nil || len(records) == maxRecordCount {
 			return records
 		}
 		entry := record{owner: formatName(resource.Header.Name), timeToLive: resource.Header.TTL}
 		addAddresses := func(data []byte, size int) {
 			for octets := range slices.Chunk(data, size) {
-				if address, _ := netip.AddrFromSlice(octets); len(octets) == size {
+				if address, _ := netip.AddrFromSlice(octets); len(octets) == size && len(records) < maxRecordCount {
 					entry.address = address.Unmap()
 					records = append(records, entry)
 				}

@@ -50,11 +50,12 @@ func TestAnswerFollowsOnlyTheAliasesOfItsQuestion(t *testing.T) {
 			packAnswer(t, 0, "A.", newResource("c.", first), newAlias("b.", "C."), newAlias("a.", "b."), newResource("other.", second)),
 			"{[a b c] [203.0.113.1] 1m0s}",
 		},
-		"loop":        {packAnswer(t, 0, "a.", newAlias("a.", "b."), newAlias("b.", "a.")), "{[a b] [] 0s}"},
-		"failure":     {packAnswer(t, dnsmessage.RCodeNameError, "a.", newResource("a.", first)), "{[] [] 0s}"},
-		"cut short":   {two[:len(two)-1], "{[a] [203.0.113.1] 1m0s}"},
-		"hint":        {packAnswer(t, 0, "a.", newResource("a.", hinted)), "{[a] [203.0.113.1] 1m0s}"},
-		"Kelvin sign": {packAnswer(t, 0, "\u212a."), "{[\u212a] [] 0s}"},
+		"address beside an alias": {packAnswer(t, 0, "a.", newResource("a.", first), newAlias("a.", "b.")), "{[a b] [] 0s}"},
+		"loop":                    {packAnswer(t, 0, "a.", newAlias("a.", "b."), newAlias("b.", "a.")), "{[a b] [] 0s}"},
+		"failure":                 {packAnswer(t, dnsmessage.RCodeNameError, "a.", newResource("a.", first)), "{[] [] 0s}"},
+		"cut short":               {two[:len(two)-1], "{[a] [203.0.113.1] 1m0s}"},
+		"hint":                    {packAnswer(t, 0, "a.", newResource("a.", hinted)), "{[a] [203.0.113.1] 1m0s}"},
+		"Kelvin sign":             {packAnswer(t, 0, "\u212a."), "{[\u212a] [] 0s}"},
 	} {
 		if actual := fmt.Sprint(dnsnames.ParseAnswer(testCase.message)); actual != testCase.expected {
 			t.Errorf("%s: %s, expected %s", name, actual, testCase.expected)
