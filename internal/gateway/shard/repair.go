@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/repair"
 	"pathmesh.example/pathmesh/internal/units"
@@ -14,13 +13,9 @@ func (s *Shard) newRepairController() *repair.Controller {
 	})
 }
 
-// reserveRepairRate admits repair as the copies of the lowest priority, so that it never delays a failover. A branch has no ramp.
+// reserveRepairRate admits repair at the lowest priority, so that it never delays a failover. A branch has no ramp.
 func (s *Shard) reserveRepairRate(now mesh.Time, uplink mesh.UplinkIndex, rate units.Rate) bool {
-	if !s.issuesGrants {
-		return true
-	}
-	_, isAdmitted := s.set.ramp.ReserveCopies(now, policy.LowestPriority, mesh.UplinkSet(0).With(uplink, true), rate)
-	return isAdmitted
+	return !s.issuesGrants || s.set.ramp.ReserveRepair(now, uplink, rate)
 }
 
 // SetLossRepairer calls repair.Controller.SetDataPlane in each shard.

@@ -204,3 +204,22 @@ func TestSteeperOfTwoEqualQueuesIsReportedAsLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairOnALossyUplinkLeavesTheWindowToItsAlternatives(t *testing.T) {
+	const wideUplink, steepUplink = 1, 2
+	countAdmitted := func(hasRepair bool) (count int) {
+		ramp, now := recordHealthyPeriod([2]float64{0.002, 0.02}, 0)
+		if hasRepair && !ramp.ReserveRepair(now, wideUplink, units.Mbit) {
+			t.Error("repair was refused on an uplink with room")
+		}
+		for range 400 {
+			if _, isAdmitted := ramp.ReserveCopies(now, business, mesh.UplinkSet(0).With(steepUplink, true), units.Mbit); isAdmitted {
+				count++
+			}
+		}
+		return count
+	}
+	if withRepair, withoutRepair := countAdmitted(true), countAdmitted(false); withRepair != withoutRepair || withRepair == 0 {
+		t.Errorf("%d Mbit/s admitted beside repair on another uplink, expected %d as without it", withRepair, withoutRepair)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -165,16 +166,32 @@ type reservation struct {
 }
 
 // reserve books as much of demand as possible on the uplink with the most room. It leaves an uplink to any higher priority that waits for it.
-func (r *Ramp) reserve(now mesh.Time, priority int, demand wire.Demand) (result reservation) {
+func (r *Ramp) reserve(now mesh.Time, priority int, demand wire.Demand) reservation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.reserveLocked(now, priority, demand, r.recordRequestLocked(now, demand.Uplinks|demand.Alternatives))
+}
+
+// ReserveRepair admits rate more of repair on uplink, at the lowest priority. Repair is needed on the lossy uplink that flows are
+// leaving, so unlike a demand it gives that uplink no part of the window for their moves.
+func (r *Ramp) ReserveRepair(now mesh.Time, uplink mesh.UplinkIndex, rate units.Rate) bool {
+	uplinks := mesh.UplinkSet(0).With(uplink, true)
+	if r.isClaimedByCopies(now, policy.LowestPriority, uplinks) {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.reserveLocked(now, policy.LowestPriority, wire.Demand{Uplinks: uplinks, Rate: rate, FlowCount: 1}, uplinks).fraction > 0
+}
+
+// reserveLocked divides the gateway's window among requested.
+func (r *Ramp) reserveLocked(now mesh.Time, priority int, demand wire.Demand, requested mesh.UplinkSet) (result reservation) {
 	if samples := r.ledgers[0].history; len(samples) == 0 || now.Sub(samples[len(samples)-1].time) >= inputLifetime {
 		return result
 	}
 	if !r.isCurrent {
 		r.updateStatesLocked(now)
 	}
-	requested := r.recordRequestLocked(now, demand.Uplinks|demand.Alternatives)
 	windows := computeWindows(&r.states, requested, demand.Uplinks, priority)
 	available := demand.Uplinks &^ r.findClaimedUplinksLocked(now, priority)
 	var maxRoom units.Rate
