@@ -37,6 +37,7 @@ const (
 
 // handoverState is encoded with gob, which lets a later release add fields. Existing ones keep their names and types.
 type handoverState struct {
+	LocalKey     [32]byte // the public key to which Sessions belong
 	Ports        []uplink.ExportedPort
 	Sessions     []transport.ExportedSession
 	Counters     map[mesh.SiteID]*datapath.SessionCounters
@@ -77,6 +78,7 @@ func (d *daemon) stopReading() {
 func (d *daemon) finishHandover() []int {
 	h := d.handover
 	if d.codec != nil {
+		h.state.LocalKey = d.key.Public().Exchange
 		h.state.Sessions, h.state.Counters = d.gateway.Transport().ExportSessions(), d.codec.ExportCounters()
 	}
 	for _, tables := range d.live.get().Routes {
@@ -188,7 +190,7 @@ func consumeState(file *os.File) (state handoverState, err error) {
 // adoptSessions must precede the first packet.
 func (d *daemon) adoptSessions(now mesh.Time) {
 	state := &d.inherited.state
-	if d.codec == nil {
+	if d.codec == nil || state.LocalKey != d.key.Public().Exchange {
 		state.Sessions, state.Counters = nil, nil
 		return
 	}

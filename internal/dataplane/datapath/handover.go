@@ -27,6 +27,13 @@ type StreamCounters struct {
 	DSCP                   policy.DSCP
 	Urgency                mesh.Urgency
 	NextSent, NextReceived uint64
+	// NextNonce follows from the other fields. If it does not, another release encodes them differently, and the session sends nothing.
+	NextNonce wire.Nonce
+}
+
+func (c *StreamCounters) computeNextNonce() wire.Nonce {
+	counter := uint32(c.DSCP)<<classCounterBits | uint32(min(c.NextSent, counterLimit-1))
+	return newNonce(wire.SessionHeader{PacketHeader: wire.PacketHeader{Type: c.PacketType, Urgency: c.Urgency}, Counter: counter}, c.Path)
 }
 
 // ExportCounters returns the counters of each site's session for sending. No Sealer or Opener may be used meanwhile or afterwards.
@@ -42,10 +49,12 @@ func (c *Codec) ExportCounters() map[mesh.SiteID]*SessionCounters {
 		counters := &SessionCounters{KeyUsage: s.keyUsage.Load(), SentSequence: c.sequences[site].Load()}
 		counters.ReceivedSequence, counters.HasReceivedSequence = s.duplicates.GetHighest()
 		for key, stream := range s.streams {
-			counters.Streams = append(counters.Streams, StreamCounters{
+			exported := StreamCounters{
 				Path: key.path, PacketType: key.packetType, DSCP: key.dscp, Urgency: key.urgency,
 				NextSent: stream.numbering.sentCount.Load() - stream.sentBase, NextReceived: stream.nextReceived,
-			})
+			}
+			exported.NextNonce = exported.computeNextNonce()
+			counters.Streams = append(counters.Streams, exported)
 		}
 		countersBySite[site] = counters
 	}
@@ -62,7 +71,7 @@ func (c *Codec) InheritCounters(countersBySite map[mesh.SiteID]*SessionCounters)
 // restoreCountersLocked continues the counters of s, which is inherited. Each set serves once, and a session without one sends nothing.
 func (c *Codec) restoreCountersLocked(site mesh.SiteID, s *session) {
 	counters := c.inheritedCounters[site]
-	if counters == nil {
+	if counters == nil || counters.KeyUsage > 0 && len(counters.Streams) == 0 {
 		s.keyUsage.Store(maxKeyUsage)
 		return
 	}
@@ -75,6 +84,10 @@ func (c *Codec) restoreCountersLocked(site mesh.SiteID, s *session) {
 	}
 	for _, saved := range counters.Streams {
 		key := streamKey{path: saved.Path, packetType: saved.PacketType, dscp: saved.DSCP, urgency: saved.Urgency}
+		if s.streams[key] != nil || saved.computeNextNonce() != saved.NextNonce {
+			s.keyUsage.Store(maxKeyUsage)
+			continue
+		}
 		restored := s.newStream(key)
 		restored.numbering.sentCount.Store(restored.sentBase + saved.NextSent)
 		restored.minReceived, restored.nextReceived = saved.NextReceived, saved.NextReceived

@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // handOver replaces the codec of site with one that inherits its sessions, and counters unless it is nil.
@@ -42,11 +44,34 @@ func TestHandoverRepeatsNoNonceAndAcceptsNoReplay(t *testing.T) {
 	}
 }
 
-func TestInheritedSessionWithoutCountersSendsNothing(t *testing.T) {
+// gob leaves a field zero if another release has renamed it.
+func TestInheritedSessionWithIncompleteCountersSendsNothing(t *testing.T) {
+	for name, damage := range map[string]func(map[mesh.SiteID]*SessionCounters){
+		"no counters": func(counters map[mesh.SiteID]*SessionCounters) { clear(counters) },
+		"no streams":  func(counters map[mesh.SiteID]*SessionCounters) { counters[target].Streams = nil },
+		"no uplink":   func(counters map[mesh.SiteID]*SessionCounters) { counters[target].Streams[0].Path.Local = 0 },
+		"no count":    func(counters map[mesh.SiteID]*SessionCounters) { counters[target].Streams[0].NextSent = 0 },
+	} {
+		m := newTestMesh(t)
+		m.transferPayload(directPath)
+		counters := m.codecs[source].ExportCounters()
+		damage(counters)
+		m.handOver(source, counters)
+		if datagram := m.sealPayload(source, Route{Path: directPath}, testPayload); len(datagram) > 0 {
+			t.Errorf("%s: sealed %d bytes, expected none", name, len(datagram))
+		}
+	}
+}
+
+func TestHandoverContinuesANumberingThatARotationHasRestarted(t *testing.T) {
 	m := newTestMesh(t)
-	m.handOver(source, nil)
-	if datagram := m.sealPayload(source, Route{Path: directPath}, testPayload); len(datagram) > 0 {
-		t.Errorf("sealed %d bytes, expected none", len(datagram))
+	m.codecs[source].getSendStream(directPath, wire.PacketData, mesh.Routine).numbering.sentCount.Store(counterLimit - 10)
+	local, remote := datapathtest.NewSession(1)
+	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, local))
+	m.codecs[target].SetPeerState(source, datapathtest.NewPeerState(endpoints, remote))
+	for range 20 {
+		m.transferPayload(directPath)
+		m.handOver(source, m.codecs[source].ExportCounters())
 	}
 }
 
