@@ -30,9 +30,9 @@ so no unsynced write was lost. One run each; these are all. None was valid. In e
 | 12, 70 | 7 | 21 | 19 requests that were pending when their client died had not been aborted. 2 of `dwell`: the late schedule, below |
 | 12, 70 | 8 | 1 | Host 0's time for a fault, below |
 | 72, 101 | 6 | 0, conclusive | |
-| 72, 115 | 13, of which three hit replicas' hosts, and five hosts were cut off together | 0, conclusive | No check was undecided |
+| 72, 115 | 13, of which four hit replicas' hosts, and five hosts were cut off together | 0, conclusive | No check was undecided |
 
-A silent host was noticed 0.74 to 0.9 s after the fault, and one whose connection was reset within 0.15 s.
+A silent host was noticed 0.6 to 0.8 s after the fault, and one whose connection was reset within 0.15 s.
 
 ## Three false violations that late hosts could always cause
 
@@ -50,7 +50,7 @@ Host 0 had taken over five minutes for `main-job-busy`. A simulated history did 
 
 | Change | History | Before | After |
 |---|---|--:|--:|
-| Timelines without queue delays for what reads only delivery, a tree for ranges, no trace if no path existed (`a6d21be3`, not measured apart) | Simulated, 1.0 million flows: CPU time without reading | about 70 s | 41 s |
+| Timelines without queue delays for what reads only delivery, a tree for ranges, no trace if no path existed (`a6d21be3`, not measured apart) | Simulated, 1.0 million flows: CPU time, 25 s of reading included | 96 s | 65 s |
 | Stop at the first paths that show a violation, and skip all if an end was blocked (`08ad7b3e`) | The overloaded run: time of the checks | 69.5 s | 8 s |
 
 The verdict is now logged before the figures: after 2.2 s of 8 for that million flows. After a run the heap may grow by 60% and no longer by 400%, which for 5 million flows would have exceeded 32 GB.
