@@ -25,8 +25,6 @@ const (
 	dataStepInterval = 20 * time.Millisecond
 	// stepsPerReport gives the report interval that the Flow API recommends.
 	stepsPerReport = int(client.CountersInterval / dataStepInterval)
-	// stepTimePerPause leaves a site's mutex free between late steps, which would otherwise admit one response of its gateway each.
-	stepTimePerPause = 8
 	// sitesPerDataWorker keeps each goroutine below a tenth of a core or so.
 	sitesPerDataWorker = 50
 	// streamsPerDataWorker does the same for a hub, whose step can exceed one core.
@@ -41,10 +39,10 @@ const (
 type modelledDataPlane struct {
 	cluster     *Cluster
 	clockOffset time.Duration // the gateways' clock minus the run time
-	// isInterrupted is set by the first rebind or process fault. Until then, control packets tell the planes nothing.
-	isInterrupted atomic.Bool
+	// isInterrupted is set, by site ID, by the first rebind or process fault. The control packets of other sites tell the planes nothing.
+	isInterrupted []atomic.Bool
 
-	// mutex guards environment, and is locked after site.mutex. A caller of a plane holds both, this one for reading.
+	// mutex guards environment, and is locked after planeAccess.mutex. A caller of a plane holds both, this one for reading.
 	mutex       sync.RWMutex
 	environment *datamodel.Environment
 
@@ -55,6 +53,7 @@ type modelledDataPlane struct {
 
 func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 	d := &modelledDataPlane{cluster: c, environment: datamodel.NewEnvironment(underlay.NewNetwork(c.scenario.Topology))}
+	d.isInterrupted = make([]atomic.Bool, len(c.scenario.Topology.Sites)+1)
 	for id, site := range c.sites {
 		site.dataPlane = datamodel.NewPlane(datamodel.Options{
 			Site: id, Environment: d.environment, StepInterval: dataStepInterval, StreamsPerWorker: streamsPerDataWorker,
@@ -93,48 +92,29 @@ func (d *modelledDataPlane) applyLinkStates(environment *datamodel.Environment) 
 	d.pendingStates = d.pendingStates[:0]
 }
 
-// usePlaneLocked calls use with the plane of s, whose mutex the caller holds.
-func (d *modelledDataPlane) usePlaneLocked(s *site, use func(*datamodel.Plane)) {
-	if d == nil {
-		return
-	}
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	use(s.dataPlane)
-}
-
-func (d *modelledDataPlane) usePlane(s *site, use func(*datamodel.Plane)) {
-	if d == nil {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	d.usePlaneLocked(s, use)
-}
-
 // setProcessState records a change of any host's gateway.
 func (d *modelledDataPlane) setProcessState(id mesh.SiteID, state history.ProcessState) {
 	d.updateEnvironment(func(environment *datamodel.Environment) {
-		d.isInterrupted.Store(true)
+		d.isInterrupted[id].Store(true)
 		environment.SetProcessState(d.cluster.Now(), id, state)
 	})
 }
 
 func (d *modelledDataPlane) rebindUplink(uplink scenario.UplinkID) {
 	d.updateEnvironment(func(environment *datamodel.Environment) {
-		d.isInterrupted.Store(true)
+		d.isInterrupted[uplink.Site].Store(true)
 		environment.RebindUplink(d.cluster.Now(), uplink)
 	})
 }
 
 // recordDelivery takes a control packet's delivery in lab time.
 func (d *modelledDataPlane) recordDelivery(id mesh.SiteID, delivery history.Delivery) {
-	if d == nil || !d.isInterrupted.Load() {
+	if d == nil || !d.isInterrupted[id].Load() && !d.isInterrupted[delivery.From.Site].Load() {
 		return
 	}
 	tunnel := underlay.Tunnel{From: delivery.From, To: scenario.UplinkID{Site: id, Index: delivery.To}}
 	sendTime, arrivalTime := delivery.SendTime-d.cluster.origin, delivery.ArrivalTime-d.cluster.origin
-	d.usePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(arrivalTime, tunnel, sendTime) })
+	d.updatePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(arrivalTime, tunnel, sendTime) })
 }
 
 func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {
@@ -160,7 +140,7 @@ func (d *modelledDataPlane) handleScheduleFrame(payload []byte) error {
 
 // sendPaddingLocked executes a gateway's request. It ignores a path to a site that an operator added.
 func (d *modelledDataPlane) sendPaddingLocked(s *site, request *pathmeshv1.PaddingRequest) {
-	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+	d.updatePlane(s, func(plane *datamodel.Plane) {
 		if c, path := d.cluster, decodePath(request.Path); hasPath(c.scenario.Topology, s.spec.ID, path) {
 			c.links.addLoad(loadUpdate{controlBytes: plane.SendPadding(c.Now(), path, int(request.PacketCount))})
 		}
@@ -169,7 +149,7 @@ func (d *modelledDataPlane) sendPaddingLocked(s *site, request *pathmeshv1.Paddi
 
 // setRateLimitsLocked obeys a gateway's limits. It ignores a path to a site that an operator added.
 func (d *modelledDataPlane) setRateLimitsLocked(s *site, message *pathmeshv1.PathRateLimits) {
-	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+	d.updatePlane(s, func(plane *datamodel.Plane) {
 		var limits mesh.RateLimits
 		for priority := range limits {
 			limits[priority] = units.Rate(client.GetRateLimit(message, priority))
@@ -182,7 +162,7 @@ func (d *modelledDataPlane) setRateLimitsLocked(s *site, message *pathmeshv1.Pat
 
 // setStandbysLocked obeys a gateway's standbys. It ignores a path to a site that an operator added.
 func (d *modelledDataPlane) setStandbysLocked(s *site, message *pathmeshv1.PathStandbys) {
-	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+	d.updatePlane(s, func(plane *datamodel.Plane) {
 		c, path := d.cluster, decodePath(message.Path)
 		var standbys []mesh.Standby
 		for _, standby := range message.Standbys {
@@ -198,7 +178,7 @@ func (d *modelledDataPlane) setStandbysLocked(s *site, message *pathmeshv1.PathS
 
 // setRepairPlanLocked obeys a gateway's repair. It ignores a path to a site that an operator added.
 func (d *modelledDataPlane) setRepairPlanLocked(s *site, message *pathmeshv1.PathRepair) {
-	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+	d.updatePlane(s, func(plane *datamodel.Plane) {
 		var plan *mesh.RepairPlan
 		if len(message.Methods) > 0 {
 			plan = &mesh.RepairPlan{RoundTrip: time.Duration(message.RoundTripNs), Methods: map[uint32]mesh.RepairMethod{}}
@@ -234,58 +214,88 @@ func (d *modelledDataPlane) start() {
 
 func (d *modelledDataPlane) runSteps(sites []*site) error {
 	c := d.cluster
-	var minPause time.Duration
 	for dueIndex := int(c.playbackStart / dataStepInterval); ; {
 		dueTime := time.Duration(dueIndex) * dataStepInterval
-		if err := sleep(c.ctx, max(dueTime-c.Now(), minPause)); err != nil {
+		if err := sleep(c.ctx, dueTime-c.Now()); err != nil {
 			return err
 		}
 		// One step replaces all that are due, so that lag cannot accumulate.
-		startTime := c.Now()
-		stepIndex := max(dueIndex, int(startTime/dataStepInterval))
+		stepIndex := max(dueIndex, int(c.Now()/dataStepInterval))
 		stepTime := time.Duration(stepIndex) * dataStepInterval
 		d.updateEnvironment(d.applyLinkStates)
 		for _, site := range sites {
-			d.usePlane(site, func(plane *datamodel.Plane) {
-				plane.Step(stepTime)
-				// The sites take turns, so that their gateways do not all wake together.
-				if (stepIndex+int(site.spec.ID))%stepsPerReport <= stepIndex-dueIndex {
-					d.reportCountersLocked(site, stepTime)
-				}
-			})
+			// The sites take turns to report, so that their gateways do not all wake together.
+			d.stepPlane(site, stepTime, (stepIndex+int(site.spec.ID))%stepsPerReport <= stepIndex-dueIndex)
 		}
 		lag := c.Now() - dueTime
 		previousMax := c.observeLag(dataStepLag, lag)
 		if lag/maxLag > previousMax/maxLag {
 			c.options.Logf("%s a step of the data plane ended %v late", FormatRunTime(c.Now()), lag.Round(time.Millisecond))
 		}
-		dueIndex, minPause = stepIndex+1, (c.Now()-startTime)/stepTimePerPause
+		dueIndex = stepIndex + 1
 	}
 }
 
-func (d *modelledDataPlane) reportCountersLocked(s *site, readTime time.Duration) {
-	if s.state != history.ProcessRunning || !s.session.isConnected.Load() {
+// stepPlane advances the plane of s and, if isReportDue, sends its counters to the gateway.
+func (d *modelledDataPlane) stepPlane(s *site, stepTime time.Duration, isReportDue bool) {
+	var session *session
+	if isReportDue { // The plane then has at least the process changes of this session.
+		session = s.getReportingSession()
+	}
+	var readings []pathReading
+	d.usePlane(s, func(plane *datamodel.Plane) {
+		if plane.Step(stepTime); session == nil {
+			return
+		}
+		readings = make([]pathReading, 0, s.readingCount+s.readingCount/8)
+		for path, counters := range plane.ReadChangedCounters(stepTime) {
+			readings = append(readings, pathReading{path: path, counters: counters, sentBytes: plane.ReadSentBytes(stepTime, path)})
+		}
+		s.readingCount = len(readings)
+	})
+	if session == nil {
 		return
 	}
 	// The run time follows another host's clock, so it may drift ahead.
-	gatewayTime := min(mesh.Time(readTime+d.clockOffset), clock.Read())
-	var paths []*pathmeshv1.PathCounters
-	for path, counters := range s.dataPlane.ReadChangedCounters(readTime) {
-		paths = append(paths, &pathmeshv1.PathCounters{
-			Path: encodePath(path), Sent: counters.Sent, Received: counters.Received, Expected: counters.Expected,
-			DelayCount: counters.DelayCount, DelaySumUs: counters.DelaySum, JitterSumUs: counters.JitterSum,
-			LatestTransitUs: counters.LatestTransit, SentBytes: encodeSentBytes(s.dataPlane.ReadSentBytes(readTime, path)),
-			ArrivalBoottimeNs: int64(min(counters.ArrivalTime, gatewayTime)),
-		})
-	}
-	for _, command := range client.NewReportCountersCommands(countersRequestID, int64(gatewayTime), paths) {
-		s.session.queueCommandLocked(command)
+	gatewayTime := min(mesh.Time(stepTime+d.clockOffset), clock.Read())
+	commands := client.NewReportCountersCommands(countersRequestID, int64(gatewayTime), encodeReadings(readings, gatewayTime))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, command := range commands {
+		session.queueCommandLocked(command)
 	}
 }
 
-func encodeSentBytes(counts mesh.SentBytes) []uint64 {
-	if counts == (mesh.SentBytes{}) {
+// getReportingSession returns nil unless the gateway runs and has a flow stream.
+func (s *site) getReportingSession() *session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != history.ProcessRunning || !s.session.isConnected.Load() {
 		return nil
 	}
-	return counts[:]
+	return s.session
+}
+
+// pathReading is the counters of one path at one time.
+type pathReading struct {
+	path      mesh.Path
+	counters  mesh.DataCounters
+	sentBytes mesh.SentBytes
+}
+
+// encodeReadings returns messages that point into readings. It allocates them together, because a hub has tens of thousands.
+func encodeReadings(readings []pathReading, gatewayTime mesh.Time) []*pathmeshv1.PathCounters {
+	messages, pointers := make([]pathmeshv1.PathCounters, len(readings)), make([]*pathmeshv1.PathCounters, len(readings))
+	for index := range readings {
+		reading, counters := &readings[index], &readings[index].counters
+		messages[index] = pathmeshv1.PathCounters{
+			Path: encodePath(reading.path), Sent: counters.Sent, Received: counters.Received, Expected: counters.Expected,
+			DelayCount: counters.DelayCount, DelaySumUs: counters.DelaySum, JitterSumUs: counters.JitterSum,
+			LatestTransitUs: counters.LatestTransit, ArrivalBoottimeNs: int64(min(counters.ArrivalTime, gatewayTime)),
+		}
+		if pointers[index] = &messages[index]; reading.sentBytes != (mesh.SentBytes{}) {
+			messages[index].SentBytes = reading.sentBytes[:]
+		}
+	}
+	return pointers
 }

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +28,19 @@ func TestScheduleOfAnotherHostBecomesReceivedPackets(t *testing.T) {
 	}
 	if counters := maps.Collect(receiver.dataPlane.ReadChangedCounters(2 * time.Second))[mesh.Path{Site: east}]; counters.Received != 50 {
 		t.Errorf("counters %+v, expected 50 received packets", counters)
+	}
+}
+
+func TestUpdatesDoNotWaitForAStepAndKeepTheirOrder(t *testing.T) {
+	s := &site{}
+	dataPlane := newModelledDataPlane(&Cluster{scenario: underlaytest.NewScenario(t, 1), sites: map[mesh.SiteID]*site{underlaytest.West: s}})
+	var order []int
+	dataPlane.usePlane(s, func(*datamodel.Plane) {
+		dataPlane.updatePlane(s, func(*datamodel.Plane) { order = append(order, 2) })
+		order = append(order, 1)
+	})
+	dataPlane.updatePlane(s, func(*datamodel.Plane) { order = append(order, 3) })
+	if !slices.Equal(order, []int{1, 2, 3}) {
+		t.Errorf("calls in the order %v, expected 1, 2, 3", order)
 	}
 }

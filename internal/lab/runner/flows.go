@@ -155,7 +155,7 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 			onFlowMove(record.Time, s.spec, event)
 		}
 	}
-	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) {
+	s.cluster.dataModel.updatePlane(s, func(plane *datamodel.Plane) {
 		plane.HandleFlowEvent(record, datamodel.Traffic{
 			Rate: units.Rate(event.Flow.RateBps), Elastic: event.Flow.Tuple.Protocol == player.ElasticProtocol.String(),
 			Policy: policy.ID(event.Flow.PolicyId), Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),

@@ -136,7 +136,7 @@ func (d *modelledDataPlane) noteHostRestart(sites []mesh.SiteID, restartCount in
 		return
 	}
 	for _, site := range d.cluster.sites {
-		d.usePlane(site, func(plane *datamodel.Plane) {
+		d.updatePlane(site, func(plane *datamodel.Plane) {
 			for _, id := range sites {
 				plane.NotePeerRestart(d.cluster.Now(), id, uint32(restartCount)<<planeRestartShift)
 			}
@@ -151,7 +151,7 @@ func (d *modelledDataPlane) resendSchedules(hostIndex int) {
 	}
 	c := d.cluster
 	for _, site := range c.sites {
-		d.usePlane(site, func(plane *datamodel.Plane) {
+		d.updatePlane(site, func(plane *datamodel.Plane) {
 			plane.ResendSchedules(func(receiver mesh.SiteID) bool {
 				destination := c.hostIndexes[receiver]
 				return destination != c.group.Index() && c.group.IsOnRoute(hostIndex, destination)

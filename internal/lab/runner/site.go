@@ -26,11 +26,14 @@ type site struct {
 	// deadlineChanged wakes runPlayer.
 	deadlineChanged chan struct{}
 
+	dataPlane    *datamodel.Plane // see planeAccess
+	planeAccess  planeAccess
+	readingCount int // in the last report of counters; guarded by planeAccess.mutex
+
 	// mutex guards the fields below. The clock is read while it is held, so records are in time order.
-	mutex     sync.Mutex
-	player    *player.Site
-	dataPlane *datamodel.Plane // see modelledDataPlane
-	session   *session         // of the current or the last process
+	mutex   sync.Mutex
+	player  *player.Site
+	session *session // of the current or the last process
 	siteStatus
 }
 
@@ -97,7 +100,7 @@ func (s *site) setProcessState(state history.ProcessState) {
 	s.session.markStateChangeLocked()
 	s.state = state
 	s.player.HandleProcessChange(s.cluster.Now(), state)
-	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) { plane.SetProcessState(s.cluster.Now(), state) })
+	s.cluster.dataModel.updatePlane(s, func(plane *datamodel.Plane) { plane.SetProcessState(s.cluster.Now(), state) })
 	wakeup.Send(s.deadlineChanged)
 }
 
