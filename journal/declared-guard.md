@@ -52,7 +52,18 @@ The limit of 2²⁸ packets per key was reported as ignoring large packets. It d
   and one that removes prefixes replaces both tables, about 19 ms. With one processor the Go runtime polls the network only every 10 ms.
   `GOMAXPROCS=2` on one core cut 32 to 46 ms to 9 to 11 on a busy machine, but cost 5% to 25% of one stream's throughput in three alternating runs, so it was not kept. 3 gave 10 to 25 ms.
 - **One restart of nine took 1.5 s** on one core. The cause was not measured; the 100,000 routes of the main table are being added at that time, one request each.
-- **A site with a summary takes 0.5 to 0.9 s an edit**, in rebuilding maps of all prefixes, and a mesh without an address space 2 to 3 s, in replacing the sets.
+- **A mesh without an address space takes 2 to 3 s an edit**, in replacing the filter's sets. So does a site whose summary has a cleartext route.
+
+## A hub with a summary
+
+Such a hub guards every remote prefix, and a pass hashed all 100,000 a dozen times and built both routes of each. On a busy machine, where that took 1,220 ms (`59f7887e`):
+
+| Change, each added to the last | An edit (ms) |
+|---|--:|
+| Sets are sorted lists, and only the routes of the prefixes that differ are built | 166 |
+| No list is copied or sorted only to be searched, and one scan finds the prefixes outside the address space | 90 |
+
+Taking the ordinary prefixes out of the guard's logic would be faster still, but every rule of the guard would need an argument that they cannot affect it. These changes keep its results.
 
 ## Segments
 

@@ -53,7 +53,9 @@ The permission is an explicit field of the first matching policy. Otherwise any 
 | By reading: the adapter for release 0.3 would have stripped the segment from a packet to such a site | It handles only the default segment |
 
 An independent, model-made review found that a stored segment ID outlasted a restore from a backup that had given it to another name, that ARP answered for other segments' addresses, and that other sites
-reached the gateway's DHCP and redirects. Those are fixed. It also noted that a forged reset can still change another segment's tracked connection before the filter drops it, if it has the port and the sequence number.
+reached the gateway's DHCP and redirects. Those are fixed. It also noted that a forged reset could change another segment's tracked connection before the filter dropped it.
+Such packets are now left untracked: the test counted 6 of 8 as replies before, and none after. A DHCP request that claims to be relayed for another segment remains, as bug 960.
+The filter could check the relay's address, but not the options that select a subnet too.
 
 | Mutant | Result |
 |---|---|
@@ -68,9 +70,24 @@ The default segment costs as much as the last, so the likely cost is the filter'
 
 `BenchmarkSegmentEdit`, with 128 segments and 3,000 sites, one run: 29 ms for a prefix, 76 ms for a pass that reads the kernel, and 410 ms for an edit that replaces the filter.
 
+## A crash with 128 segments
+
+Recovery took 13 s. A program that only opens and closes 128 TUN devices showed where (seconds, on a busy machine):
+
+| Files of each device | Persistent | Opening | The process's end |
+|---|---|--:|--:|
+| One queue | No | 0.02 | 4.9 |
+| Five queues and five outputs | Yes | 1.1 to 1.2 | 0.9 to 1.9 |
+| Five queues | Yes | 0.04 | 0.9 to 1.1 |
+| **One queue** | **Yes** | 0.02 to 0.12 | 0.08 |
+
+So the devices persist, and have one queue until they are busy (`f03862c6`): 1.1 s. Creating one cost up to 80 ms more, in which the default queueing discipline allocated rings for all 256 possible queues, 50 MB by their sizes. They now have none.
+
+The profile also showed that the locked copy of the filter had never been installed with that many segments: an option of the socket had turned the library's buffer sizing off. The gateway was not ready, and tried again
+every second, which the earlier benchmark measured as noise. The benchmark now waits for readiness.
+
 ## What stands in the way
 
 - The kernel's table of local addresses precedes every rule. Moving that rule would let a host use an address that the gateway has in another segment.
-- A crash at 128 segments takes 13 s to recover from. Creating a device takes about 25 ms; the rest is probably their deletion, one after another, when the process ends.
 - An IPv6 error about a hop-by-hop option arises before any hook can mark the packet, so it follows the default segment. An ingress hook would close that.
 - The refusal for a site of release 0.3 is in the plan of an edit, not at the leader, which does not know every site's release. The data plane sends such a site nothing that it would accept.
