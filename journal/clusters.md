@@ -61,10 +61,12 @@ Avoidable time of all flows, one run each:
 | First version | 0.674% | 0.771% |
 | It, with member standbys only for priorities 0 to 3 | 0.542% | |
 | It, without any standby | 0.507% | |
-| Flows and copies keep their trunks (`78409d03`) | 0.238% | Not measured |
+| Flows and copies keep their trunks (`78409d03`) | 0.238% | 0.199% |
 | That, without any standby | 0.257% | |
 
 I first blamed the copies for the overload. But it remained without them: a failover drew its target over all uplinks of the next member, and had been exempted from grants.
+At 3,000 gateways the flows now recover from the first kill in 174 ms at the median and 415 ms at p99, and from the second in 187 and 1,416 ms. The first version took 596 and 10,530 ms for the second.
+Nearly all of the slowest moved within the dwell time. Why their standby did not carry them was not traced.
 
 ## What the tests found
 
