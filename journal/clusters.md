@@ -66,7 +66,7 @@ Avoidable time of all flows, one run each:
 
 I first blamed the copies for the overload. But it remained without them: a failover drew its target over all uplinks of the next member, and had been exempted from grants.
 At 3,000 gateways the flows now recover from the first kill in 174 ms at the median and 415 ms at p99, and from the second in 187 and 1,416 ms. The first version took 596 and 10,530 ms for the second.
-Nearly all of the slowest moved within the dwell time. Why their standby did not carry them was not traced.
+Nearly all of the slowest were within their dwell time, and so waited for the verdict `failed`.
 
 ## What the tests found
 
