@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -21,13 +22,31 @@ func writeOperations(output *textOutput, indent string, operations []*pathmeshv1
 		}
 		output.writeLinef("%s%s %s", indent, actionSymbols[config.Action(operation.Action)], strings.TrimSpace(operation.Kind+" "+operation.Name))
 		for _, change := range operation.Changes {
-			value := formatFieldValue(change.Value)
-			if change.PreviousValue != nil {
-				value = formatFieldValue(change.PreviousValue) + " -> " + value
-			}
-			output.writeLinef("%s    %s: %s", indent, change.Field, value)
+			output.writeLinef("%s    %s: %s", indent, change.Field, formatChange(change.PreviousValue, change.Value))
 		}
 	}
+}
+
+// formatChange names only the added and the removed elements of a long list, among which a reader could not find them.
+func formatChange(previous, next *string) string {
+	const maxWholeListLength = 16
+	if previous == nil {
+		return formatFieldValue(next)
+	}
+	before, after := strings.Split(formatFieldValue(previous), ","), strings.Split(formatFieldValue(next), ",")
+	added, removed := subtractElements(after, before), subtractElements(before, after)
+	if keptCount := len(before) - len(removed); keptCount > maxWholeListLength && len(added)+len(removed) > 0 {
+		return fmt.Sprintf("adds [%s], removes [%s], keeps %d", strings.Join(added, ","), strings.Join(removed, ","), keptCount)
+	}
+	return formatFieldValue(previous) + " -> " + formatFieldValue(next)
+}
+
+func subtractElements(elements, excluded []string) []string {
+	isExcluded := make(map[string]bool, len(excluded))
+	for _, element := range excluded {
+		isExcluded[element] = true
+	}
+	return slices.DeleteFunc(slices.Clone(elements), func(element string) bool { return isExcluded[element] })
 }
 
 func formatFieldValue(value *string) string {

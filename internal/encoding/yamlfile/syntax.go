@@ -39,6 +39,9 @@ func addSyntaxHint(err error, text []byte) error {
 	if strings.HasSuffix(err.Error(), "cannot start any token") {
 		return fmt.Errorf("%w; indent with spaces, not tabs, and quote a value that starts with @, %% or `", err)
 	}
+	if strings.HasSuffix(err.Error(), "alphabetic or numeric character") && bytes.Contains(text, []byte("*.")) {
+		return fmt.Errorf(`%w; quote a value that starts with *, as in "*.example.com"`, err)
+	}
 	if before, _, isFound := bytes.Cut(text, []byte("\u00a0")); isFound {
 		return fmt.Errorf("%w; line %d has a no-break space, which is no space in YAML", err, 1+bytes.Count(before, []byte("\n")))
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"regexp"
 	"strings"
@@ -112,4 +113,42 @@ func TestBreakoutDecidesNothingByOldEvidenceOrWithoutItsData(t *testing.T) {
 	}
 	m.underlay.runScript("nft flush chain inet faults transit")
 	client.waitForSource(0, "198.19.6.2")
+}
+
+// Several packets of a new flow may wait for its decision at once, each with a connection of its own that the kernel has not confirmed.
+func TestBurstOfFirstPacketsBreaksOutAsOneConnection(t *testing.T) {
+	t.Parallel()
+	const burstCount = 10
+	m := newSegmentMesh(t, nil)
+	m.startDaemons()
+	m.addBreakoutPolicy("")
+	m.waitForBreakout()
+	server := m.underlay.listenUDP(privatePort)
+	for _, segment := range segmentNames[:2] {
+		for _, address := range internetAddresses {
+			client := m.findHost(segment, clientSite)
+			m.waitForPing(client.namespace, m.client.listAddresses(1)[1])
+			client.runInside(func() error {
+				connection, err := net.Dial("udp", net.JoinHostPort(address, fmt.Sprint(privatePort)))
+				if err != nil {
+					return err
+				}
+				defer connection.Close()
+				_ = m.client.daemon.command.Process.Signal(syscall.SIGSTOP)
+				for index := range burstCount {
+					_, _ = connection.Write(make([]byte, 1+300*index)) // The larger ones are fragmented.
+				}
+				return m.client.daemon.command.Process.Signal(syscall.SIGCONT)
+			})
+			counts := map[string]int{}
+			_ = server.SetReadDeadline(time.Now().Add(5 * time.Second))
+			for range burstCount {
+				_, source, _ := server.ReadFromUDPAddrPort(make([]byte, 4000))
+				counts[source.String()]++
+			}
+			if len(counts) != 1 || counts[netip.AddrPort{}.String()] > 0 {
+				t.Errorf("%v to %s: the sources are %v, expected one for all %d datagrams", client, address, counts, burstCount)
+			}
+		}
+	}
 }
