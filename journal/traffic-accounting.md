@@ -7,7 +7,7 @@ The alternatives below were rejected by argument.
 | Question | Built, in acbc8b60 | Rejected |
 |---|---|---|
 | Where are the counters? | In a connection's link, which each lookup reads anyway. It grows from 20 to 48 bytes, and a connection from 156 to 184 | The slot in runtime memory: it is full, and would grow to 192 bytes. Its counts would survive a crash |
-| Who reads them? | One scan a second, and the end of a connection, give records to the history and to IPFIX alike | A scan for each consumer, with a second set of counters. The history would then lag by seconds instead of up to 30 |
+| Who reads them? | One scan a second, and the end of a connection, give records to the history and to IPFIX alike | A scan for each consumer, with a second set of counters. A record is instead due sooner once it holds a megabyte |
 | Which uplink gets the bytes? | That of the group's path. A packet that finds another one closes the record first | The uplink at the time of the scan, which would charge a cellular line with 30 s from before the failover. The uplink of each arrival, which alternates under copies |
 | The encoder | 160 lines with two fixed templates, and no allocation for a record | vmware/go-ipfix, which takes 13 allocations for each |
 | Frequent transactions | Beyond 32 records, flows that differ only in the client's port share one | A denser record for each flow, which only moves the limit. Summaries for all, which would drop the port of each call |
@@ -15,3 +15,5 @@ The alternatives below were rejected by argument.
 
 The kernel offloads segmentation, so one frame can stand for 45 packets. The counters add their number and their headers, and `TestIPFIXAndHistoryCountAHostsTraffic` checks both with nfdump 1.7.1.
 `TestFrequentPaymentsDoNotOverflow` records 20 payments a second from 20 tills, at both ends. The limit is now the number of pairs of client and server in a minute, whatever their rate.
+
+With the forwarder, a second cause of the overflow showed only in a trial with real packets: the history took each count of a placement, which has no path, for a refusal, and listed it as "flow 0".

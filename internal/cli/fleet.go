@@ -186,7 +186,7 @@ func (o fleetOutput) writeClusters(clusters []*pathmeshv1.Cluster) {
 	writeFleetTable(o, "Sites with several gateways", clusters, []string{"SITE", "GATEWAYS"}, func(cluster *pathmeshv1.Cluster) []string {
 		var members []string
 		for _, member := range cluster.Members {
-			members = append(members, appendQualifier(member.Gateway, member.State, member.State != "healthy"))
+			members = append(members, fmt.Sprintf("%s (%s)", member.Gateway, member.State))
 		}
 		return []string{cluster.Site, strings.Join(members, ", ")}
 	})

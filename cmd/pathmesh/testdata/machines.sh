@@ -23,7 +23,7 @@ elif [ "$*" = "enable --now pathmesh" ] && [ ! -e /run/gateway.pid ]; then
   if [ "$PACKAGE" ]; then
     read_unit() { sed -n "s/^$1=//p" /usr/lib/systemd/system/pathmesh.service; }
     (cd /var/lib; install -d -o pathmesh -g pathmesh -m 700 $(read_unit StateDirectory) /run/$(read_unit RuntimeDirectory))
-    capabilities=-all,+$(read_unit AmbientCapabilities | sed 's/CAP_//; s/.*/\L&/')
+    capabilities=-all,+$(read_unit AmbientCapabilities | sed 's/CAP_//g; s/ /,+/g; s/.*/\L&/')
     start=(setpriv --reuid $(read_unit User) --regid $(read_unit Group) --clear-groups --no-new-privs
       --inh-caps $capabilities --ambient-caps $capabilities $(read_unit ExecStart))
   fi

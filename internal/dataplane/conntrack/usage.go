@@ -10,9 +10,11 @@ import (
 // ends or changes its uplink, and when a scan finds them old or idle. A crash loses what they hold.
 
 const (
-	// The counters are due after usageActiveTimeout seconds, or usageIdleTimeout without a packet.
+	// The counters are due after usageActiveTimeout seconds, or usageShortTimeout without a packet.
+	// Those with largeUsageSize bytes are due after the latter too, so that the history soon names the host that fills a line.
 	usageActiveTimeout = 30
-	usageIdleTimeout   = 3
+	usageShortTimeout  = 3
+	largeUsageSize     = 1 << 20
 	// usageChainCount is the number of chains that one CollectUsage scans in all shards together. It covers two million connections in 16 calls.
 	usageChainCount = 1 << 17
 	// maxPendingUsageCount bounds the records of all shards that wait for CollectUsage, which a hub's 72,000 new flows a second do not reach.
@@ -98,11 +100,16 @@ func (s *shard) scanUsage(second uint32, isFinal bool) {
 		s.usageCursor = (s.usageCursor + 1) % len(s.chains)
 		for slot := s.chains[s.usageCursor]; slot != 0; {
 			c, l := s.table.slots.getSlot(slot)
-			// A packet may have a later time than second.
-			if l.hasUsage() && (isFinal || second > c.lastSecond+usageIdleTimeout || int16(uint16(second)-l.usage.firstSecond) >= usageActiveTimeout) {
+			if l.hasUsage() && (isFinal || isUsageDue(c, l, second)) {
 				s.reportUsage(c, l)
 			}
 			slot = l.next
 		}
 	}
+}
+
+func isUsageDue(c *connection, l *link, second uint32) bool {
+	age := int16(uint16(second) - l.usage.firstSecond) // A packet may have a later time than second.
+	return age >= usageActiveTimeout || second > c.lastSecond+usageShortTimeout ||
+		age > usageShortTimeout && l.usedBytes[senderLocal]+l.usedBytes[senderRemote] >= largeUsageSize
 }

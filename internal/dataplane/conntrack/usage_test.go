@@ -48,3 +48,19 @@ func TestUsageCountsEachPacketOnce(t *testing.T) {
 		t.Errorf("sent %+v and received %+v, expected 102 and 1 packets of 100 bytes", sent, received)
 	}
 }
+
+func TestUsageOfATransferIsDueWithinSeconds(t *testing.T) {
+	m := newTestMesh(t, 1)
+	m.client.connections.options.ReportsUsage = true
+	m.client.openFlow(m.server, tcpTuple)
+	packet := newPacket(tcpTuple, ippacket.FlagACK)
+	packet.size = 60_000
+	for range 5 * (usageShortTimeout + 2) {
+		m.client.transferPacket(m.server, packet)
+	}
+	var recordCount int
+	m.client.connections.CollectUsage(m.Now, false, func(records []Usage) { recordCount += len(records) })
+	if recordCount != 1 {
+		t.Errorf("%d records, expected 1", recordCount)
+	}
+}

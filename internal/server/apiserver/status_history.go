@@ -16,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/server/eventlog"
 	"pathmesh.example/pathmesh/internal/server/history"
@@ -46,7 +47,11 @@ func (s *StatusService) startHistory(active *config.Config) {
 	s.history = history.NewRecorder(now, active, options)
 	s.loop.SubscribeEvents(s.history.HandleEvent)
 	s.loop.SubscribeFlowEvents(s.history.HandleFlowEvent)
-	s.loop.SubscribeForwarderEvents(s.history.HandleFlowEvent)
+	s.loop.SubscribeForwarderEvents(func(event flow.Event) {
+		if !event.Tuple.IsZero() { // Otherwise it only counts a placement, and its empty path is no refusal.
+			s.history.HandleFlowEvent(event)
+		}
+	})
 	s.loop.SubscribeFlush(s.history.Advance)
 }
 

@@ -78,6 +78,9 @@ func TestIPFIXAndHistoryCountAHostsTraffic(t *testing.T) {
 		})
 	}
 	history := m.runCommand(m.client, "history")
+	if regexp.MustCompile(`flow 0 .*refused`).MatchString(history) {
+		t.Errorf("the history lists placements as refusals:\n%s", history)
+	}
 	if !regexp.MustCompile(`(?s)Traffic by host\n.* 10\.0\.6\.2 +[\d.]+MB +[\d.]+MB\n.*Traffic by policy\n.* default +[\d.]+MB`).MatchString(history) {
 		t.Errorf("the history lacks the host's or the policy's megabytes:\n%s", history)
 	}
