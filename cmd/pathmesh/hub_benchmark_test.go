@@ -57,7 +57,7 @@ func BenchmarkHub(b *testing.B) {
 	h.steadyUtilization, _, _ = h.hub.readUsage(b).subtract(initialUsage)
 	h.steadyRate = h.peers.sumSamples(startTime, clock.Read()).getOfferedRate()
 
-	// The last two phases move flows, which would move back during a later one.
+	// The last three phases move flows, which would move back during a later one.
 	for _, phase := range []struct {
 		name string
 		// disturb returns when the disturbance has ended.
@@ -65,12 +65,14 @@ func BenchmarkHub(b *testing.B) {
 	}{
 		{"steady", func(*testing.B) {}}, {"pause", h.pauseHub}, {"restart", h.restartHub}, {"starvation", h.starveHub},
 		{"capacity", h.measureCapacity}, {"flood", h.floodHub}, {"churn", h.churnFlows}, {"churn-restart", h.restartHubUnderChurn},
-		{"trunk-failure", h.failTrunk}, {"relaying", h.startRelaying},
+		{"trunk-failure", h.failTrunk}, {"relaying", h.startRelaying}, {"busy-trunk-failure", h.failTrunkUnderChurn},
 	} {
 		b.Run(fmt.Sprintf("peers=%d/cores=%d/%s", *hubPeerCount, len(hubCPUs), phase.name), func(b *testing.B) {
 			duration := phaseDuration
 			if phase.name == "capacity" {
 				duration = capacityDuration
+			} else if phase.name == "busy-trunk-failure" {
+				duration = 2 * phaseDuration
 			} else if phase.name == "flood" && h.capacity == 0 {
 				h.measureCapacity(b)
 				h.waitUntilNormal(clock.Read())

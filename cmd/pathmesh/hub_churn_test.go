@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ var hubFlowRate = flag.Float64("hub.flow-rate", 8, "the `rate` at which each pee
 const (
 	// churnFlowDuration is the life of each flow of the phase churn.
 	churnFlowDuration = 2 * time.Second
+	// In the phase busy-trunk-failure each peer also has longFlowCount flows of busyPolicyCount policies, as in main-job-busy.
+	longFlowCount, busyPolicyCount = 120, 8
 	// maxBindingDelay is what P6 allows on loopback.
 	maxBindingDelay = time.Second
 	// maxRestartTime is when that second begins at the latest after a restart.
@@ -89,6 +92,29 @@ func (h *hubBenchmark) restartHubUnderChurn(b *testing.B) {
 	time.Sleep(churnFlowDuration)
 	h.restartHub(b)
 	h.reportBindings(b, phaseDuration-churnFlowDuration, -maxRestartTime)
+}
+
+// failTrunkUnderChurn gives the hub many groups and flows, which stay, and then moves most of them.
+func (h *hubBenchmark) failTrunkUnderChurn(b *testing.B) {
+	for index := range busyPolicyCount {
+		h.peers.updateBranches(func(p *branch) {
+			request := flow.Request{Destination: mesh.Destination{Site: hubSite}, Policy: p.core.Config().Policies.All()[index], Rate: 1000}
+			for range longFlowCount / busyPolicyCount {
+				_, _ = p.core.Flows().Open(clock.Read(), request) // A refused flow only lowers the load.
+			}
+		})
+		time.Sleep(time.Second / 2)
+	}
+	h.setFlowRate(*hubFlowRate)
+	defer h.setFlowRate(0)
+	time.Sleep(churnFlowDuration)
+	var failure sync.WaitGroup
+	defer failure.Wait()
+	failure.Go(func() {
+		time.Sleep(churnFlowDuration)
+		h.failTrunk(b)
+	})
+	h.reportBindings(b, phaseDuration, 0)
 }
 
 // reportBindings reports how late a client of the hub's Flow API learns of new flows in the next duration.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -75,7 +76,11 @@ func newPeerSet(b *testing.B, peerCount int) *peerSet {
 		}
 	}
 	var err error
-	s.genesis, err = config.NewGenesis(inventory, []policy.Spec{{Name: policy.DefaultName, Priority: new(0)}})
+	policies := []policy.Spec{{Name: policy.DefaultName, Priority: new(0)}}
+	for index := range busyPolicyCount {
+		policies = slices.Insert(policies, index, policy.Spec{Name: fmt.Sprint("policy-", index), Priority: new(index)})
+	}
+	s.genesis, err = config.NewGenesis(inventory, policies)
 	requireNoError(b, err)
 	for site := range s.genesis.Sites() {
 		if site.ID != hubSite {

@@ -14,7 +14,7 @@ import (
 // createPorts also creates the loops of the shards, each of which reads sockets of its own.
 func (d *daemon) createPorts() (err error) {
 	options := d.portOptions
-	options.FirstShardedSite, options.Inherited = mesh.FirstShardedSite, d.inherited.ports
+	options.FirstShardedSite, options.Inherited = mesh.SelectFirstShardedSite(d.genesis.SiteCount()), d.inherited.ports
 	for range shard.SelectThreadCount(d.genesis, d.site, runtime.GOMAXPROCS(0)) {
 		shardLoop, err := loop.NewShardLoop()
 		if err != nil {
@@ -40,7 +40,7 @@ func (d *daemon) connectThreads(options *gateway.Options) {
 		options.Sender = d.ports.GetSocketSet(0)
 		return
 	}
-	options.Threads = shard.Threads{FirstSite: mesh.FirstShardedSite, WakeCore: d.loop.Wake}
+	options.Threads = shard.Threads{FirstSite: mesh.SelectFirstShardedSite(d.genesis.SiteCount()), WakeCore: d.loop.Wake}
 	for index, shardLoop := range d.shardLoops {
 		options.Threads.Shards = append(options.Threads.Shards, shard.Thread{Sender: d.ports.GetSocketSet(index), Wake: shardLoop.Wake})
 	}

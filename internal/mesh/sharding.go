@@ -1,7 +1,14 @@
 package mesh
 
-// FirstShardedSite is the usual Sharding.FirstSite. Verdicts on an uplink need the evidence of many peers, so a small mesh has one shard in use.
-const FirstShardedSite SiteID = 128
+// SelectFirstShardedSite returns Sharding.FirstSite for a mesh of siteCount sites. Verdicts on an uplink need the evidence of many peers,
+// so a small mesh has one shard in use. A large one spreads all sites: the relays have the lowest IDs, and their shard reads every relayed packet.
+func SelectFirstShardedSite(siteCount int) SiteID {
+	const minPeerCount, minLargeSiteCount = 128, 512
+	if siteCount >= minLargeSiteCount {
+		return 0
+	}
+	return minPeerCount
+}
 
 // Sharding assigns each remote site to one of a gateway's threads. The zero value has one shard.
 //

@@ -204,3 +204,27 @@ func TestSetupsThroughSilentRelayDoNotStarveItsOwnHandshake(t *testing.T) {
 		t.Error("no session with the relay 1s after it became reachable, expected one")
 	}
 }
+
+func TestIdleShardAdvertisesTheRateOfAnOverloadedShard(t *testing.T) {
+	n := newConnectedTestNetwork(t, branchA, branchToHub)
+	overloaded, idle := n.getNode(relayA), n.getNode(branchA)
+	overloaded.group.Sharding.Count, idle.group = 2, overloaded.group
+	runIntervals := func(count int, hasBacklog bool) {
+		for range count {
+			n.now = n.now.Add(capacityInterval)
+			if hasBacklog {
+				overloaded.recordBacklog()
+			}
+			idle.recordDatagram(n.now, n.now, mesh.Urgent)
+		}
+	}
+	runIntervals(3, true)
+	lowestRate := idle.capacity.rate
+	if lowestRate != overloaded.capacity.rate {
+		t.Errorf("rate = %v, expected the %v of the overloaded shard", lowestRate, overloaded.capacity.rate)
+	}
+	runIntervals(10, false)
+	if idle.capacity.rate <= lowestRate {
+		t.Errorf("rate = %v after the overload, expected more than %v", idle.capacity.rate, lowestRate)
+	}
+}

@@ -71,6 +71,9 @@ func (t *Transport) finishInterval(now mesh.Time) {
 	default:
 		m.setRate(m.rate + rateGrowth*max(m.rate, m.equalShare/2))
 	}
+	if t.group.Sharding.Count > 1 {
+		t.shareOverload(now, hasBacklog)
+	}
 	m.interval, m.isOverloaded = loadInterval{startTime: now}, hasBacklog && t.config.MayHaveManyPeers(t.site)
 }
 

@@ -18,6 +18,26 @@ type Group struct {
 
 	bootNonce     uint64       // chosen by the first Transport
 	homeRelayTime atomic.Int64 // the mesh.Time at which a home relay was last known to answer
+	overload      atomic.Pointer[shardOverload]
+}
+
+// shardOverload is the latest overloaded interval of any shard. A peer's relayed packets cross the shard of their relay,
+// so its own shard may be idle while it overloads that one. All shards therefore advertise the lowest rate.
+type shardOverload struct {
+	endTime          mesh.Time
+	rate, equalShare float64 // those of capacityMeter
+}
+
+// shareOverload publishes the local overload that ended at now, or else adopts the rate of another shard's recent one.
+func (t *Transport) shareOverload(now mesh.Time, isOverloaded bool) {
+	m, other := &t.capacity, t.group.overload.Load()
+	if other != nil && now.Sub(other.endTime) < 2*capacityInterval && other.rate < m.rate {
+		m.equalShare = other.equalShare
+		m.setRate(other.rate)
+	}
+	if isOverloaded {
+		t.group.overload.Store(&shardOverload{endTime: now, rate: m.rate, equalShare: m.equalShare})
+	}
 }
 
 // isForeign reports whether another Transport of the group holds the state of site.

@@ -36,6 +36,8 @@ type fixture struct {
 	inFlight []probeDelivery
 	queries  []mesh.SiteID // the relays that were asked for legs
 
+	hasBacklog bool // every peer advertises one
+
 	voice, bulk *policy.Policy // with latency limits of 100 ms and 300 ms
 }
 
@@ -61,7 +63,7 @@ func (s probeSender) SendProbe(now mesh.Time, path mesh.Path, _ mesh.Urgency, _ 
 
 func (probeSender) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool { return true }
 func (probeSender) IsBusy(mesh.Path) bool                                  { return false }
-func (probeSender) HasBacklog(mesh.SiteID) bool                            { return false }
+func (s probeSender) HasBacklog(mesh.SiteID) bool                          { return s.fixture.hasBacklog }
 
 func (*fixture) GetWireVersion(mesh.SiteID) uint8 { return wire.MaxVersion }
 

@@ -193,6 +193,9 @@ func (s *Steering) requestEarlyFailover(now mesh.Time, request *measurementReque
 
 func (s *Steering) maySearch(now mesh.Time, request *measurementRequest, site mesh.SiteID) bool {
 	if request.plan.Search >= selector.SearchBlocked {
+		if request.getNeed() < selector.SearchBlocked && s.prober.IsLate(now, site) {
+			return false // The flows have found a path, and no relay avoids the lateness of their site.
+		}
 		return !request.isEarlyFailover(now) || s.requestEarlyFailover(now, request, site)
 	}
 	return !request.isImprovement() || s.requestAttempt(now, site, getImprovementPurpose(request.flowPolicy), request.current)

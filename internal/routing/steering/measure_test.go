@@ -56,3 +56,23 @@ func TestBackoffNeverHoldsBackARequiredSearch(t *testing.T) {
 		}
 	}
 }
+
+func TestFailoverThatHasATargetDoesNotSearchForALateSite(t *testing.T) {
+	const site mesh.SiteID = 1
+	f := newFixture(t, nearDelay)
+	maySearch := func(targets ...selector.Candidate) bool {
+		return f.maySearch(f.now, &measurementRequest{
+			plan: &selector.Plan{Search: selector.SearchBlocked, Targets: targets}, flowPolicy: f.voice, outageTime: f.now,
+			current: &selector.PathState{Path: mesh.Path{Site: site}, Liveness: selector.LivenessFailed},
+		}, site)
+	}
+	target := selector.Candidate{PathState: &selector.PathState{Path: mesh.Path{Site: site, Local: 1}}}
+	if !maySearch(target) {
+		t.Error("no search for a site without a backlog, expected one")
+	}
+	f.hasBacklog = true
+	f.runFor(5 * time.Second)
+	if maySearch(target) || !maySearch() {
+		t.Errorf("a late site is searched: %t with a target, %t without, expected only without", maySearch(target), maySearch())
+	}
+}
