@@ -167,3 +167,20 @@ what 4% more load would cause (`86a3e388`). At scale 0.03 with `--hub-load 3000`
 
 On whole runs of `main-job` at that scale it gained on seeds 2 and 4, and lost on seed 6, whose demand exceeds the capacity (0.51% to 1.29%).
 Withdrawing copies from a growing queue was not built: the flows follow their copies within 100 to 200 ms, before the queue shows.
+
+**Results** on reporting seeds, simulated, one run each, without a violation. They include the other changes to routing up to `86a3e388`; seed 101 at full size lacks that commit itself.
+
+| | `ea1317e` | Before | After | Target |
+|---|--:|--:|--:|--:|
+| `main-job`, 3,000 gateways, seeds 101 and 103: the busiest trunk's recovery, p50 | 1,402 to 1,416 | 256 | 54, 54 | 150 |
+| Its p99 | 2,114 to 2,120 | 640 to 769 | 476, 421 | 600 |
+| Its p99 for priorities 2 and 3 | | 308 to 404 | 130, 133 | 300 |
+| Overload, ms | 460 to 700 | 0 to 190 | 0, 0 | 500 |
+| Avoidable time of all flows, % | 0.71 | 0.122 to 0.135 | 0.071, 0.071 | 0.12 |
+| Of [critical flows](site-change.md) | 0.06 | 0.043 | **0.037, 0.039** | 0.02 |
+| Scale 0.03, `--hub-load 3000`, seeds 101, 103 and 105: all flows | 1.54, 0.95, 2.71 | 0.99, 0.14, 1.14 | 0.11, 0.11, 1.22 | Half of `ea1317e` |
+| Critical flows | 0.086, 0.052, 0.065 | 0.096, 0.039, 0.078 | 0.037, 0.042, 0.042 | No more |
+| `herd`, likewise: overload, s | 35 on seed 101 | 45, 9, 28 | 24, 3, 15 | No more |
+| Its swing, % | 12.6 on seed 101 | | **19.4**, 11.5, 11.5 | No more |
+
+The model behind `--hub-load` changed between the last two columns, so its rows are not exactly comparable. The rows of `herd` are of `b5d69b77`.

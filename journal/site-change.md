@@ -28,3 +28,6 @@ A gateway may count the delay only from its first unanswered test of the last pa
 ## What stands in the way
 
 The first and the last row of the parts are 95 ms by themselves, which is nearly the target. The rest is the price of proving that no path delivered.
+
+A distant relay is the worst case. With a round trip of 250 ms it reports its legs for 600 ms after the fault, and the count then starts up to a second late: `dark-datacenter` seed 2 has
+taken 4.8 s, and had a seventh of that avoidable time after an unrelated change. A leg that stated the time of its last round trip would bound that.
