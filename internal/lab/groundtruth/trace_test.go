@@ -50,6 +50,12 @@ func TestTraceAgreesWithReplay(t *testing.T) {
 		if !slices.Equal(TraceDelivery(model, route, wholeRun, getLoss), Trace(model, route, wholeRun, getLoss)) {
 			t.Errorf("seed %d: TraceDelivery differs from Trace", seed)
 		}
+		tracer := NewDeliveryTracer(model, getLoss)
+		for _, interval := range []history.Interval{wholeRun, {Start: fixture.At(20), End: fixture.At(20.5 + float64(seed))}} {
+			if !slices.Equal(tracer.Trace(route, interval), Trace(model, route, interval, getLoss)) || len(tracer.spans) != 1 {
+				t.Errorf("seed %d: the tracer differs from Trace in %v, or has cached %d routes, expected 1", seed, interval, len(tracer.spans))
+			}
+		}
 		replay := model.NewReplay()
 		for changeTime := fixture.At(0); changeTime < builder.Scenario.EndTime(); changeTime += 10 * time.Millisecond {
 			for _, instant := range []time.Duration{changeTime - 1, changeTime} {

@@ -84,7 +84,7 @@ func (t *endpointTotals) addSample(model *groundtruth.Model, flow *evaluatedFlow
 	t.sentCount += forward.SentPackets + reverse.SentPackets
 	t.receivedCount += forward.ReceivedPackets + reverse.ReceivedPackets
 	interval := flow.counted.Intersect(history.Interval{Start: sample.Time, End: sample.Time + history.EndpointInterval})
-	losses := computeMeanPathLosses(model, flow, interval)
+	losses := computeMeanPathLosses(groundtruth.NewDeliveryTracer(model, getLosses), flow, interval)
 	t.pathLossCount += losses[0]*float64(forward.SentPackets) + losses[1]*float64(reverse.SentPackets)
 
 	midpoint := interval.Start + interval.Length()/2
@@ -99,22 +99,23 @@ func (t *endpointTotals) addSample(model *groundtruth.Model, flow *evaluatedFlow
 }
 
 // computeMeanPathLosses returns the mean loss of the flow's forward and return paths, over the parts of interval in which it has them.
-func computeMeanPathLosses(model *groundtruth.Model, flow *evaluatedFlow, interval history.Interval) (losses [2]float64) {
-	getLosses := func(quality underlay.Quality) [2]float64 {
-		return [2]float64{1 - quality.Forward.Delivery, 1 - quality.Reverse.Delivery}
-	}
+func computeMeanPathLosses(lossTracer *groundtruth.DeliveryTracer[[2]float64], flow *evaluatedFlow, interval history.Interval) (losses [2]float64) {
 	routedSeconds := math.SmallestNonzeroFloat64
 	for period, state := range flow.States() {
 		if state.Phase != history.PhaseRouted {
 			continue
 		}
-		for _, span := range groundtruth.TraceDelivery(model, flow.getPacketRoute(state), period.Intersect(interval), getLosses) {
+		for _, span := range lossTracer.Trace(flow.getPacketRoute(state), period.Intersect(interval)) {
 			seconds := span.Length().Seconds()
 			losses[0], losses[1] = losses[0]+span.Class[0]*seconds, losses[1]+span.Class[1]*seconds
 			routedSeconds += seconds
 		}
 	}
 	return [2]float64{losses[0] / routedSeconds, losses[1] / routedSeconds}
+}
+
+func getLosses(quality underlay.Quality) [2]float64 {
+	return [2]float64{1 - quality.Forward.Delivery, 1 - quality.Reverse.Delivery}
 }
 
 func (t *endpointTotals) summarize() Endpoints {

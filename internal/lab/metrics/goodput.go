@@ -51,9 +51,11 @@ func (v *dataVolume) scale(factor float64) {
 // computeGoodput also returns the delivered share of the offered bytes of each of a.flows.
 func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume, deliveredShares []float64) {
 	volumes := slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, func(flows []evaluatedFlow) []dataVolume {
-		volumes := make([]dataVolume, len(flows))
+		volumes, chunk := make([]dataVolume, len(flows)), *a
+		chunk.deliveryTracer = groundtruth.NewDeliveryTracer(a.Model, getDeliveries)
+		lossTracer := groundtruth.NewDeliveryTracer(a.Model, getLosses)
 		for index := range flows {
-			volumes[index] = a.measureVolume(&flows[index])
+			volumes[index] = chunk.measureVolume(&flows[index], lossTracer)
 		}
 		return volumes
 	})...)
@@ -78,7 +80,7 @@ func convertToGigabytes(byteCount float64) float64 {
 	return math.Round(byteCount/bytesPerKilobyte) * bytesPerKilobyte / bytesPerGigabyte
 }
 
-func (a *analysis) measureVolume(flow *evaluatedFlow) dataVolume {
+func (a *analysis) measureVolume(flow *evaluatedFlow, lossTracer *groundtruth.DeliveryTracer[[2]float64]) dataVolume {
 	volume := dataVolume{offered: 2 * getByteRate(flow) * flow.counted.Length().Seconds()}
 	for interval, state := range flow.States() {
 		for remainder := interval.Intersect(a.window); state.Phase == history.PhaseRouted && !remainder.IsEmpty(); {
@@ -97,7 +99,7 @@ func (a *analysis) measureVolume(flow *evaluatedFlow) dataVolume {
 	if flow.isCritical() && !flow.Elastic && !flow.pattern.IsTransaction {
 		volume.criticalSent, volume.criticalLost = volume.sent, volume.sent-volume.delivered
 		if !a.hasRealPackets() {
-			losses := computeMeanPathLosses(a.Model, flow, flow.counted)
+			losses := computeMeanPathLosses(lossTracer, flow, flow.counted)
 			volume.criticalLost = volume.sent * (losses[0] + losses[1]) / 2
 		}
 	}
@@ -122,18 +124,19 @@ func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Rou
 	return volume
 }
 
+// getDeliveries returns the mean delivery of both directions, in deliverySteps.
+func getDeliveries(quality underlay.Quality) [2]float64 {
+	return [2]float64{math.Round(quality.Forward.MeanDelivery * deliverySteps), math.Round(quality.Reverse.MeanDelivery * deliverySteps)}
+}
+
 // measureDirections returns the volume of the forward and the return direction of route, where isIncluded is true.
 // A metered uplink of the first paths counts all that its own site sends, and otherwise what is delivered.
 func (a *analysis) measureDirections(
 	flow *evaluatedFlow, route groundtruth.Route, interval history.Interval, isIncluded [2]bool,
 ) (volume dataVolume) {
-	getDeliveries := func(quality underlay.Quality) [2]float64 {
-		forward, reverse := quality.Forward.MeanDelivery, quality.Reverse.MeanDelivery
-		return [2]float64{math.Round(forward * deliverySteps), math.Round(reverse * deliverySteps)}
-	}
 	senders := [2]mesh.SiteID{route.Source, route.Return.Site}
 	paths := [2]mesh.Path{route.Forward, route.Return.Reverse(route.Source)}
-	for _, span := range groundtruth.TraceDelivery(a.Model, route, interval, getDeliveries) {
+	for _, span := range a.deliveryTracer.Trace(route, interval) {
 		for direction, sender := range senders {
 			if !isIncluded[direction] {
 				continue

@@ -52,6 +52,9 @@ type analysis struct {
 	endpointSamples  map[history.FlowID][]history.EndpointSample
 	disturbedPeriods map[mesh.SiteID][]history.Interval // see mergeDisturbances
 	faultRegions     [][]int                            // the affected regions of each of Activations
+
+	// deliveryTracer classifies by getDeliveries. Only the copy of the analysis that one goroutine of computeGoodput owns has one.
+	deliveryTracer *groundtruth.DeliveryTracer[[2]float64]
 }
 
 // Compute returns the figures of a run, and the series from which charts and pooled percentiles are made.
