@@ -142,3 +142,13 @@ An independent, model-made review read the first three commits and `steering/mea
 | `hasBetterRelay` accepts a round trip from before the outage, so relays with the same fault are tested one after another, unless the search tests them | Skip the rule once the failover is late |
 
 No existing test was changed or replaced.
+
+## Heavy loss outlasted its attempt
+
+A payment flow on a line with 10% of loss should take cellular. Its attempt ended before the lower bound of the loss had risen enough for that.
+
+| Design | Runs of 40 in which the flow stayed for over 90 s |
+|---|--:|
+| Before | 16 |
+| An attempt continues while its estimate makes progress (not committed) | 10 |
+| The lossy path is sampled in bursts (`9d5efc21`) | 2; in 34 it moves within 6 s |

@@ -73,3 +73,24 @@ More Go processors for the hub were also meant to be tried, but the daemon overr
 With 1.4 million flows, the busiest hub has no slack on four such cores, and its lateness makes branches search: each data center relays 10,000 to 20,000 packets a second, where the simulator's scale to 2,000 to 4,000.
 Those searches were not traced. The lab beside a hub takes another two cores, a third of it to draw data packets, and a host of 50 branches needs over three.
 Host 0 takes two to five minutes to judge 5 million flows, while all other machines idle.
+
+## One shard relayed everything
+
+Two later runs of `main-job-busy` with 3,000 processes on 70 machines were worse, and the second ran under `perf`.
+
+| Commit | Violations | `dc-midwest` |
+|---|---|---|
+| `02b7d828` | 115,662 of P6, 33,939 of P5, 14 of failover, 28 of availability | 232% CPU, a backlog of 574 ms. It relayed 10,000 packets a second before the faults, and 40,000 to 80,000 after the trunk failure |
+| With the profiler | 588,434 of P6 | |
+
+The profile of another data center ruled out the core, which used a third of a CPU, two thirds of that for group records. The four shards used 160% together.
+
+| Cause | Fix |
+|---|---|
+| The core took 512 routine updates in a wake-up, and a busy one wakes 20 times a second. This was a regression of `b1871b99` | `3dab43f5` |
+| Each edit rebuilt every plan of repair | `e0860891` |
+| The relays have IDs below 128, so shard 0 read and sent every relayed packet. It discarded them after 800 ms, which failed healthy relayed paths. The senders' own shards were idle, and never lowered their rate | `7bc97d74` |
+| A failover that had a path went on to search relays for a site that was merely late | `7bc97d74` |
+
+The third was inferred from the code and those totals; no profile has the time of each shard. The simulator hid it, because `--hub-load` lowered the first sharded ID in proportion.
+The changes were not measured alone.

@@ -28,3 +28,10 @@ The last saved 5%, but the median recovery from the first trunk's failure in `ma
 
 The ratio is 2.5, partly because `main-job` gained too. Of the remaining messages, three tenths are two probes a second on each path with flows, which P3 and P6 need while its data is this thin. A fifth are the records and their acknowledgements,
 which could share packets with those probes. An eighth are the fast probes of calls without a second path.
+
+## False misses of thin streams
+
+The sum of many thin flows has random gaps. Each was a miss, which tested the path and its alternatives at both ends: a sixth of the control packets of `main-job-busy`.
+Since `377867d1` a stream remembers such a pause. With 70 gateways on a healthy network, a branch's control traffic fell from 378 to 329 kbit/s and its CPU time from 2.24% to 1.90%.
+The suite's families of hard failures, one-way failures and short flows had 1.03 times the avoidable time, which is within their noise.
+Sharing packets between records and probes would save about 11% more, by the count of messages. It was not built.

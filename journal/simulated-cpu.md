@@ -55,3 +55,17 @@ Whether the real run's tail had the same cause was not checked.
 | 162 | `none` | 0.56, 0.56 | 2.39, 2.32 | 3.47, 3.80 |
 | 162 | `model` | 0.98, 0.93 | 3.22, 3.24 | 6.05, 6.07 |
 | 608 | `none` | 0.57, 0.46 | 4.29, 4.23 | 8.17, 8.20 |
+
+## The hub load was a poor model
+
+`peering-failure` at `--hub-load 20000` had thousands of violations, which looked like a collapse of the search. Most of that load was the model's own. `9673c2c3` corrects three things:
+
+| Fault of the model | Evidence |
+|---|---|
+| The cost of a sleep was multiplied too, although a hub with more peers sleeps less | A hub spent 66 of its 120 CPU seconds on it |
+| Probes between relays were multiplied, although they are as many in any mesh. A lower factor made up for that, and understated the branches' packets by two thirds | The count of messages by sender |
+| A flow event cost 3 µs | The hub benchmark's `churn` takes 7 µs with the report to the client |
+
+With four cores and seed 2, that scenario then had no violation at a load of 10,000. At 20,000 it still breaks; see [limits](limits.md).
+The proxy now errs on the other side: for 760 gateways it gives a hub 33% of a core, and a simulation of that size 16%.
+It is useless for edits, because it multiplies the operators' requests. Suite results from before that commit are not comparable under a hub load.
