@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -231,9 +230,6 @@ func (d *daemon) createGateway() (err error) {
 		Storage: d.storage, Executor: executor, Logger: d.logger, GroupMemory: d.groupMemory, HasLostState: !d.groupMemory.IsRestored(),
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
 		Release: buildinfo.Version(), ListProblems: d.listProblemCauses, PrepareVersion: d.guardVersion,
-	}
-	if d.settings.Forwarder.Enabled && runtime.GOMAXPROCS(0) == 1 {
-		options.Executor = &preemptibleExecutor{Executor: executor}
 	}
 	d.connectThreads(&options)
 	rand.Read(options.Seed[:])
