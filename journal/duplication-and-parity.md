@@ -59,5 +59,5 @@ Parity is not in `auto`. It does win one case: under 1% random loss it brings a 
 and in a burst parity restores almost nothing. For that it adds 31% to every critical flow without a second path at all times, often on a last uplink that is cellular or full,
 and a restored packet is up to three packet intervals late. To span a burst of 200 ms, interleaved groups would delay it by 600 ms.
 
-[Bounded later](noisy-lines.md), but not built: parity only on unmetered uplinks and only while the receiver reports random loss. It would keep the gain at 1% and cost a healthy path nothing.
+[Bounded later](noisy-lines.md), and since [built](repair.md): parity only on unmetered uplinks and only while the receiver reports random loss. It would keep the gain at 1% and cost a healthy path nothing.
 The commit also lacks a negotiation with older peers, and tests of its own.
