@@ -52,6 +52,6 @@ func (g *Gateway) takeCopyBytes(uplink mesh.UplinkIndex) int64 {
 		return g.copyMeter.TakeCopyBytes(uplink)
 	}
 	const directionCount, bitsPerByte = 2, 8
-	rate := g.flows.UplinkCopyRate(uplink) + g.shards.GetStandbyRate(uplink) + g.shards.GetRepairRate(uplink)
+	rate := g.flows.UplinkCopyRate(uplink) + g.shards.GetStandbyRate(uplink)
 	return int64(directionCount * copyOverheadFactor * float64(rate) / bitsPerByte * g.tickInterval.Seconds())
 }

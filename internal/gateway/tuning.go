@@ -30,6 +30,8 @@ func (t Tuning) resolve(strategy selector.Strategy) Tuning {
 	if strategy != selector.StrategyDefault {
 		t.DisableRateControl, t.DisableGrants, t.DisableRedundancy, t.DisableStandby, t.DisableRepair = true, true, true, true, true
 	}
+	// Only rate control can tell a line's loss from that of congestion.
+	t.DisableRepair = t.DisableRepair || t.DisableRateControl
 	return t
 }
 

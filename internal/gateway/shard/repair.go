@@ -31,14 +31,6 @@ func (s *Set) GetRepairPlan(path mesh.Path) (plan *mesh.RepairPlan) {
 	return plan
 }
 
-// GetRepairRate returns an estimate of the rate of the repair on a local uplink, in each direction. The shards must be locked.
-func (s *Set) GetRepairRate(uplink mesh.UplinkIndex) (rate units.Rate) {
-	for _, shard := range s.shards {
-		rate += shard.repairs.SumRates()[uplink]
-	}
-	return rate
-}
-
 // CountRepairedPaths returns the number of paths on which the local site repairs loss.
 func (s *Set) CountRepairedPaths() (count int) {
 	for shard := range s.lockEach {

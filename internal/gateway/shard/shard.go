@@ -46,7 +46,7 @@ type Shard struct {
 	index   int
 	thread  Thread
 	mailbox mailbox
-	// standbyRates holds the result of standby.Controller.GetCopyRates for the core.
+	// standbyRates holds the result of standby.Controller.GetCopyRates, plus that of repair.Controller.GetRates, for the core.
 	standbyRates [mesh.MaxUplinks]atomic.Int64
 
 	// mutex guards the remaining fields, unless the shard is inline.

@@ -17,8 +17,9 @@ func (s *Shard) newStandbyController() *standby.Controller {
 // tickStandbys must follow tickGrants.
 func (s *Shard) tickStandbys(now mesh.Time) {
 	s.standbys.Tick(now)
+	repairRates := s.repairs.GetRates()
 	for uplink, rate := range s.standbys.GetCopyRates() {
-		s.standbyRates[uplink].Store(int64(rate))
+		s.standbyRates[uplink].Store(int64(rate + repairRates[uplink]))
 	}
 }
 
@@ -35,7 +36,7 @@ func (s *Set) FindStandby(now mesh.Time, path mesh.Path, priority int) (tunnel m
 	return tunnel, isWaiting
 }
 
-// GetStandbyRate returns the rate of the standby copies on a local uplink, in each direction, as of the latest tick of each shard.
+// GetStandbyRate returns the rate of the standby copies and the repair on a local uplink, in each direction, as of the latest tick of each shard.
 func (s *Set) GetStandbyRate(uplink mesh.UplinkIndex) (rate units.Rate) {
 	for _, shard := range s.shards {
 		rate += units.Rate(shard.standbyRates[uplink].Load())

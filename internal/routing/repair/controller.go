@@ -59,6 +59,7 @@ type Controller struct {
 	// suspicionEndTimes holds, by local uplink of a branch, until when the loss of one of its paths makes all of them suspect.
 	suspicionEndTimes [mesh.MaxUplinks]mesh.Time
 	plans             map[conditions]*mesh.RepairPlan
+	rates             [mesh.MaxUplinks]units.Rate
 	reviewTime        mesh.Time
 	buffer            []byte
 }
@@ -101,4 +102,5 @@ func (c *Controller) Tick(now mesh.Time) {
 	c.reviewTime = now.Add(reviewInterval)
 	c.deleteGrants(func(held *heldGrant) bool { return now >= held.expiryTime || held.monitor.IsRemoved() })
 	c.reviewEpisodes(now)
+	c.rates = c.sumRates()
 }

@@ -44,6 +44,8 @@ const (
 	// A changed grant is sent changeRepeatCount times, repeatInterval apart, because it crosses the lossy path.
 	changeRepeatCount = 3
 	repeatInterval    = 90 * time.Millisecond
+	// A withdrawal is then repeated every withdrawalInterval, until the grant would have expired.
+	withdrawalInterval = 500 * time.Millisecond
 )
 
 // lossCount counts packets with an exponential decay.
@@ -79,6 +81,7 @@ type episode struct {
 
 	sent        wire.RepairGrant
 	sendTime    mesh.Time
+	expiryTime  mesh.Time // of the latest grant other than a withdrawal
 	repeatCount int
 }
 
@@ -280,10 +283,14 @@ func (c *Controller) sendGrant(now mesh.Time, e *episode) {
 		e.repeatCount = changeRepeatCount
 	case next.Level != e.sent.Level, next.Evidence > e.sent.Evidence, next.Loss > 2*e.sent.Loss:
 	case e.repeatCount > 0 && now.Sub(e.sendTime) >= repeatInterval:
+	case next.Level == wire.RepairNone && now < e.expiryTime && now.Sub(e.sendTime) >= withdrawalInterval: // It may have been lost or overtaken.
 	case next.Level == wire.RepairNone, now.Sub(e.sendTime) < selectRenewalInterval(next):
 		return
 	}
 	e.sent, e.sendTime, e.repeatCount = next, now, max(e.repeatCount-1, 0)
+	if next.Level != wire.RepairNone {
+		e.expiryTime = now.Add(grantLifetime)
+	}
 	c.buffer = next.Append(c.buffer[:0])
 	c.options.Peers.Send(now, path, mesh.Routine, c.buffer)
 }

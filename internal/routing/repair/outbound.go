@@ -139,8 +139,10 @@ func (c *Controller) GetPlan(path mesh.Path) *mesh.RepairPlan {
 	return nil
 }
 
-// SumRates returns an estimate of the rate of the repair that each local uplink sends.
-func (c *Controller) SumRates() (rates [mesh.MaxUplinks]units.Rate) {
+// GetRates returns an estimate of the rate of the repair that each local uplink sends, as of the latest review.
+func (c *Controller) GetRates() [mesh.MaxUplinks]units.Rate { return c.rates }
+
+func (c *Controller) sumRates() (rates [mesh.MaxUplinks]units.Rate) {
 	for _, held := range c.grants {
 		if held.plan != nil {
 			rates[held.monitor.Path.Local] += held.rate
