@@ -1,0 +1,106 @@
+# Repair in place
+
+On networks that nobody had tuned for, loss caused more avoidable time than dead paths did, and the dwell time forbids a second move.
+On a site's only line, 2% loss each way cut a download to 13% of the line and cost a call 3.8% of its round trips. [The design page](../docs/design/repair.md) has the rules.
+
+## Result
+
+**Real packets**, in network namespaces on one shared machine. Each site has one line of 20 Mbit/s with a buffer of 200 ms, and the figures include the time until repair begins.
+
+`go test ./internal/dataplane/forwarder/e2e -run '^$' -bench LossyLine -benchtime 1x` starts its traffic with the loss, and runs for 30 s with a round trip of 30 ms:
+
+| Loss each way | 2%, no repair | 2%, five runs | 10%, no repair | 10% |
+|---|--:|--:|--:|--:|
+| Round trips that a call lost, % | 3.8 | 0.03 to 0.10 | 18.4 | 0.17 |
+| Payments within one extra round trip, % | 96.4 | 99.1 to 99.8 | 78.8 | 98.6 |
+| One CUBIC download, % of the line | 13 | 61 to 73 | 2.7 | 27 |
+
+With 2% loss that begins during the traffic and lasts 40 s (three runs, round trip 34 ms): a call lost 1 or 2 of 2,000 packets, and the download kept 69%, 74% and 75% of the line, on which it gets 90% without loss.
+The 99th percentile of 225 payments was 87, 89 and 109 ms, against a usual 68. The targets were 0.2%, 70% and one extra round trip, so the download and the payments each missed in one run of three.
+
+**What stands in the way** of the download is its first ten seconds. It waits about 3 s for rate control's verdict that the loss is random, and CUBIC then needs about 6 s to regain a window that the holds
+have doubled. After 25 s it has 86% to 91% of the line. At 10% loss the verdict is the same, but the download stayed slow; that was not examined.
+
+**The suite**, simulated with 40 gateways and three reporting seeds of its 23 families at a93cd78b, against `--disable repair`. No run had a violation.
+
+| | Ratio, all flows | Critical |
+|---|--:|--:|
+| Score | 0.74 | 0.76 |
+| `light-line-loss`, `light-trunk-loss` | 0.14, 0.11 | 0.37, 0.06 |
+| `heavy-line-loss`, `heavy-trunk-loss` | 0.84, 0.57 | 0.56, 1.03 |
+| `bursty-line-loss`, `bursty-trunk-loss` | 0.45, 0.89 | 0.67, 0.86 |
+| `slow-drift`, `second-fault`, `hidden-policer` | 0.52, 0.70, 0.79 | 0.91, 0.75, 0.60 |
+| The worst: `bufferbloat`, `flapping` | 1.41, 1.04 | 1.05, 1.48 |
+| The same two on eight tuning seeds | 1.03, 0.85 | 1.13, 0.83 |
+| The other twelve | 0.85 to 1.08 | 0.71 to 1.01 |
+
+Time out of SLA, avoidable or not, fell from 3.49% to 2.35%. Copies and repair together are 15.7% of the bytes in the mean, against 14.6% for copies alone; single runs reach 42% and 41%.
+A branch's control traffic rose from 70 to 74 kbit/s, and the copies on metered uplinks from 2.6 to 3.3 MB a run.
+
+`main-job` at 3,000 gateways, seed 101, same commit, one run: no violation, 0.091% of avoidable time and 0.036% for critical flows, 18.5% of copies, and 167 kbit/s at a branch. It has no loss fault, so it shows only that repair does no harm.
+
+**Without a fault** (`veltora --scale 0.03`, seed 2), the lines' ordinary loss keeps 12% of the bytes under a grant. That costs 2 kbit/s at a branch and 0.25% of the bytes.
+A path without a grant costs nothing measurable: one TCP stream through the forwarder had 2.72 to 3.19 Gbit/s before e355c12f, and 2.81 to 3.02 at 737fc0a2, in three alternating runs each.
+With a grant, a full packet costs both ends together about 1.5 µs more, or 2.5 µs with parity (`BenchmarkStream`, on a busy machine).
+
+## Each method alone
+
+Simulated, 40 gateways, three tuning seeds, at e0860891 with the choice restricted by hand. Avoidable time of all flows in %, on lines and on trunks:
+
+| | Light | Heavy | Bursty | Geometric mean | Copies and repair, % of the bytes |
+|---|--:|--:|--:|--:|--:|
+| No repair | 0.44, 0.39 | 0.23, 0.99 | 1.36, 1.60 | 0.66 | 18.5 |
+| Parity, for 2 to 8 packets | 0.24, 0.32 | 0.18, 0.76 | 1.41, 1.73 | 0.54 | 19.3 |
+| Copies on the same path | 0.30, 0.32 | 0.14, 0.46 | 1.35, 1.72 | 0.50 | 19.5 |
+| Retransmission | 0.06, 0.11 | 0.09, 0.31 | 1.06, 1.43 | 0.25 | 19.4 |
+| The choice among them | 0.05, 0.11 | 0.10, 0.20 | 1.05, 1.43 | 0.24 | 19.4 |
+
+Retransmission wins because it is cheap enough to stand by before the loss is certain, and because it also serves flows with a second path. Parity and copies start only once the loss
+exceeds the SLA, by which time most flows are about to move. Parity stays for what the suite has little of: latency limits under two round trips, and payments, for which one retransmission is already too late.
+
+Bursts remain. The metric counts an outage's mean loss from the fault's onset, but the first outage may come 20 s later, and nothing can be known before. The rest is outages longer than
+the latency limit, calls (whose retransmitted outages never count), and critical flows whose two paths cross the same core link within their dwell time.
+
+## When to grant
+
+The first version waited for a path's own loss, and three quarters of the remaining time lay before the grant. Same seeds and commit:
+
+| Evidence | Geometric mean | Bytes under a grant |
+|---|--:|--:|
+| Only the path's own loss, and that of its risk groups | 0.37 | 11% |
+| Also one lost packet, and the other direction | 0.32 | 16% |
+| Also the other paths of a branch's uplink, but not one lost packet | 0.27 | 42% |
+| All of them, as built | 0.24 | 43% |
+
+A grant for every path at all times would remove the rest, but a hub would then retain every packet of a healthy day.
+
+## What failed
+
+| Design | What happened | Now |
+|---|---|---|
+| No repair beside a second path | Over half of the time that remained under light loss was critical flows whose two paths share the lossy link | They keep their retransmissions |
+| A line that the estimator blames, at a light load, counts as random loss (737fc0a2) | The load is relative to the stated capacity. Lines throttled to 300 kbit/s got 9% more bytes into their full buffers | Only rate control's experiment gives that verdict, and a queue ends a grant unless the loss was also seen without one. Under 0.5% |
+| The hold time inside the coded packet | A retransmission was held again behind the unrepairable start of an outage, 433 ms in all against a limit of 300 | Each transmission states what is left |
+| Holding TCP's acknowledgments | Each lost one stalled the sender for a round trip. The download had 46% to 64% of the line, behind a queue of 150 ms | They pass: 61% to 73% |
+| A hold of two rounds instead of four, so that TCP sees a queue's loss | With an earlier start after a slow start, 46% to 64% against 58% to 67%: no gain while acknowledgments were held | Kept, for the bound on the delay |
+| A grant every second | About 8 kbit/s more at a branch | Every 3 s without measured loss |
+| Markers after a quarter of the slack | They cost more than the retransmissions: 3 to 4 points of overhead | After 60% of it under light loss: 1 point |
+| A plan for all 200 policies at each edit | 9% of the simulator's time in `main-job` | Kept unless an SLA changes, and the search ends at the first cheap method |
+
+## The lab's formula
+
+The lab has no single data packets, so a formula judges a repaired flow. Residual loss in %, measured and predicted:
+
+| Real forwarders on loopback, 15% loss one way, 7,000 packets | | The stream's code in virtual time, 60,000 packets | |
+|---|--:|---|--:|
+| One round | 2.29, 2.29 | One round, 3% | 0.23, 0.26 |
+| Two rounds | 0.51, 0.38 | Three rounds, 20% | 1.28, 1.31 |
+| Parity for four | 7.46, 7.17 | Outages of 100 ms, 10% | 2.14, 2.39 |
+| Copies | 2.20, 2.25 | Parity and retransmission, 15% | 1.36, 1.61 |
+
+The 0.51% is 36 packets against 26, which is two standard deviations. The bytes agree within 3% with real packets, and within 15% in virtual time.
+The formula flatters repair where a full buffer loses packets in runs, and where the round trip has grown since the plan was made.
+
+## Not built
+
+Retransmission on a standby, standing copies on a standby for long outages, and Reed-Solomon codes. XOR restores one packet of a group, which suffices up to about 5% loss; beyond that copies cost more bytes than a stronger code would.
