@@ -52,8 +52,23 @@ Host 0 had taken over five minutes for `main-job-busy`. A simulated history did 
 |---|---|--:|--:|
 | Timelines without queue delays for what reads only delivery, a tree for ranges, no trace if no path existed (`a6d21be3`, not measured apart) | Simulated, 1.0 million flows: CPU time, 25 s of reading included | 96 s | 65 s |
 | Stop at the first paths that show a violation, and skip all if an end was blocked (`08ad7b3e`) | The overloaded run: time of the checks | 69.5 s | 8 s |
+| A route over an overloaded link is traced once for a site's flows (`1ac29d03`) | 3,000 processes, 6.2 million flows: CPU time of goodput, on two machines of similar speed | 383 s | 283 s |
 
-The verdict is now logged before the figures: after 2.2 s of 8 for that million flows. After a run the heap may grow by 60% and no longer by 400%, which for 5 million flows would have exceeded 32 GB.
+The verdict is now logged before the figures. For those 6.2 million flows, host 0 (8 cores, `02b7d828`) had it 34 s after the last records, and the figures 77 s later.
+Those remain slow because goodput follows every change of an overloaded trunk's loss exactly. No other machine waits for them.
+After a run the heap may grow by 60% and no longer by 400%, because a million flows take 2 GB.
+
+## The lab's share in `main-job-busy`
+
+That run, 3,000 processes on 70 machines with 8 cores at `02b7d828`, had 149,643 violations. A second one was sampled with `perf`.
+
+| Finding | Change |
+|---|---|
+| After its trunk failed, a step of `dc-midwest`'s modelled data plane took up to 1.1 s, and held the lock that its flow events need. They were recorded up to 7 s late. How much of that was the gateway's is unknown, and a late record is no disturbance | `44399388` queues changes of the plane, so that only the step is late |
+| A host of 50 branches was 43% idle, while its gateways waited in run queues. The lab had confined them to 4 CPUs, and kept 3 for shards that used a third of one | The branches of such a host use all CPUs |
+| Beside `dc-midwest` the lab took 1.0 core on average: 30% of it in the shards, mostly the kernel's loopback, 25% for data packets and counters, 17% for flow events | Counters are encoded outside the lock and allocated together, and a control packet takes the plane's lock only after a fault of one of its ends. Not measured alone |
+
+Before that trunk failed, the hub's records were under 1 s late and its steps under 0.16 s. So the violations of P6 from 20 s on, of over 2 s, are not the lab's.
 
 ## The metric with standbys and repair
 
