@@ -69,11 +69,12 @@ func BenchmarkHub(b *testing.B) {
 	} {
 		b.Run(fmt.Sprintf("peers=%d/cores=%d/%s", *hubPeerCount, len(hubCPUs), phase.name), func(b *testing.B) {
 			duration := phaseDuration
-			if phase.name == "capacity" {
+			switch {
+			case phase.name == "capacity":
 				duration = capacityDuration
-			} else if phase.name == "busy-trunk-failure" {
+			case phase.name == "busy-trunk-failure":
 				duration = 2 * phaseDuration
-			} else if phase.name == "flood" && h.capacity == 0 {
+			case phase.name == "flood" && h.capacity == 0:
 				h.measureCapacity(b)
 				h.waitUntilNormal(clock.Read())
 			}

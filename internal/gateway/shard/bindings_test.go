@@ -29,7 +29,7 @@ const bindingTestTime = mesh.Time(time.Hour)
 var bindingTestPath = mesh.Path{Site: 6}
 
 func newRecordingSet(t *testing.T) (*Set, *recordingCore) {
-	set, core := newThreadedSet(t, bindingTestTime), &recordingCore{}
+	set, core := newThreadedSet(t), &recordingCore{}
 	set.options.Core = core
 	return set, core
 }

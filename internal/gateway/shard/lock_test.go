@@ -9,10 +9,11 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-func newThreadedSet(t *testing.T, startTime mesh.Time) *Set {
+// newThreadedSet returns a Set that started an hour after time zero.
+func newThreadedSet(t *testing.T) *Set {
 	t.Helper()
 	const site = 1
-	set, err := NewSet(startTime, Options{
+	set, err := NewSet(mesh.Time(time.Hour), Options{
 		Site: site, Key: configtest.SiteKey(site), Config: configtest.New(t, 6), TickInterval: 50 * time.Millisecond,
 		Random: rand.NewChaCha8([32]byte{}), Threads: Threads{Shards: []Thread{{Wake: func() {}}}, WakeCore: func() {}},
 	})
@@ -32,7 +33,7 @@ func TestShardsRunWhileTheCoreDoesWorkThatDoesNotNeedThem(t *testing.T) {
 		"only the first task locks": {lockInterval: taskCount, minStoppedCount: 1, maxStoppedCount: maxUnlockedWorkCount + 1},
 		"every tenth task locks":    {lockInterval: 10, minStoppedCount: taskCount, maxStoppedCount: taskCount},
 	} {
-		set, stoppedCount := newThreadedSet(t, now), 0
+		set, stoppedCount := newThreadedSet(t), 0
 		for index := range taskCount {
 			set.postToCore(now, deliverNow, func(mesh.Time) {
 				if index%testCase.lockInterval == 0 {
@@ -56,7 +57,7 @@ func TestShardsRunWhileTheCoreDoesWorkThatDoesNotNeedThem(t *testing.T) {
 
 func TestUnlockedWorkDoesNotEndAnExplicitLock(t *testing.T) {
 	const now = mesh.Time(time.Hour)
-	set := newThreadedSet(t, now)
+	set := newThreadedSet(t)
 	for _, isInWakeup := range []bool{false, true} {
 		if isInWakeup {
 			set.BeginWakeup(func() mesh.Time { return now })

@@ -10,7 +10,7 @@ import (
 // A thread reads its whole backlog before it calls Advance. The relayed packets of other shards must not wait for that.
 func TestBacklogOfDatagramsDoesNotStarveTasks(t *testing.T) {
 	const backlogLength, arrivalInterval, startTime = 10 * maxTaskBatchSize, 10 * time.Microsecond, mesh.Time(time.Hour)
-	set := newThreadedSet(t, startTime)
+	set := newThreadedSet(t)
 	getArrivalTime := func(index int) mesh.Time { return startTime.Add(time.Duration(index) * arrivalInterval) }
 	shard, runCount := set.GetShard(0), 0
 	for index := range backlogLength {

@@ -24,49 +24,70 @@ func (t *Table) SendPoll(now mesh.Time, path mesh.Path, urgency mesh.Urgency) {
 // a restarted hub twice. Each message is valid until the next.
 func (t *Table) EncodeEarlyMessages(path mesh.Path) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		writer, recordCount := &t.outbox.writer, 0
-		appendItem := func(next item) {
-			if recordCount == 0 {
-				t.outbox.startUntrackedUpdate()
-			}
-			var record wire.GroupRecord
-			next.fillRecord(path.Site, &record)
-			writer.AppendRecord(&record)
-			recordCount++
-		}
+		update := earlyUpdate{outbox: &t.outbox, site: path.Site}
 		var otherGroups []*Group
 		for _, group := range t.ListSiteGroups(path.Site) {
-			if !group.IsOwned || group.parent != nil {
-				continue
-			}
-			if group.Paths.Primary != path && group.Paths.Second.Path != path {
+			switch {
+			case !group.IsOwned || group.parent != nil:
+			case group.Paths.Primary != path && group.Paths.Second.Path != path:
 				otherGroups = append(otherGroups, group)
-				continue
-			}
-			// Each message repeats the group, because the messages may be reordered.
-			for index := 0; index == 0 || index < len(group.members); {
-				appendItem(group)
-				for ; index < len(group.members) && hasRoom(writer, recordCount, 1); index++ {
-					appendItem(group.members[index])
-				}
-				if index = max(index, 1); !hasRoom(writer, recordCount, 2) {
-					if recordCount = 0; !yield(writer.Bytes()) {
-						return
-					}
-				}
+			case !update.appendWholeGroup(group, yield):
+				return
 			}
 		}
 		for _, group := range otherGroups {
-			if recordCount > 0 && !hasRoom(writer, recordCount, 2) {
+			if update.recordCount > 0 && !update.hasRoom(2) {
 				break
 			}
-			appendItem(group)
-			for index := 0; index < len(group.members) && hasRoom(writer, recordCount, 1); index++ {
-				appendItem(group.members[index])
+			update.appendGroup(group, group.members)
+		}
+		if update.recordCount > 0 {
+			yield(t.outbox.writer.Bytes())
+		}
+	}
+}
+
+// earlyUpdate is the message that EncodeEarlyMessages is writing for site.
+type earlyUpdate struct {
+	outbox      *outbox
+	site        mesh.SiteID
+	recordCount int
+}
+
+func (u *earlyUpdate) hasRoom(addedCount int) bool {
+	return hasRoom(&u.outbox.writer, u.recordCount, addedCount)
+}
+
+func (u *earlyUpdate) appendItem(next item) {
+	if u.recordCount == 0 {
+		u.outbox.startUntrackedUpdate()
+	}
+	var record wire.GroupRecord
+	next.fillRecord(u.site, &record)
+	u.outbox.writer.AppendRecord(&record)
+	u.recordCount++
+}
+
+// appendGroup appends group and as many of members as fit, and returns the rest.
+func (u *earlyUpdate) appendGroup(group *Group, members []*Member) []*Member {
+	u.appendItem(group)
+	for ; len(members) > 0 && u.hasRoom(1); members = members[1:] {
+		u.appendItem(members[0])
+	}
+	return members
+}
+
+// appendWholeGroup yields each message that fills up, and reports whether to continue. Each repeats group, because they may be reordered.
+func (u *earlyUpdate) appendWholeGroup(group *Group, yield func([]byte) bool) bool {
+	for members := group.members; ; {
+		members = u.appendGroup(group, members)
+		if !u.hasRoom(2) {
+			if u.recordCount = 0; !yield(u.outbox.writer.Bytes()) {
+				return false
 			}
 		}
-		if recordCount > 0 {
-			yield(writer.Bytes())
+		if len(members) == 0 {
+			return true
 		}
 	}
 }
