@@ -45,7 +45,7 @@ With a grant, a full packet costs both ends together about 1.5 µs more, or 2.5 
 
 ## Each method alone
 
-Simulated, 40 gateways, three tuning seeds, at e0860891 with the choice restricted by hand. Avoidable time of all flows in %, on lines and on trunks:
+Simulated, 40 gateways, three tuning seeds, at e0860891 with the choice restricted in a temporary patch. Avoidable time of all flows in %, on lines and on trunks:
 
 | | Light | Heavy | Bursty | Geometric mean | Copies and repair, % of the bytes |
 |---|--:|--:|--:|--:|--:|
@@ -63,7 +63,7 @@ the latency limit, calls (whose retransmitted outages never count), and critical
 
 ## When to grant
 
-The first version waited for a path's own loss, and three quarters of the remaining time lay before the grant. Same seeds and commit:
+The first version waited for a path's own loss, and under heavy loss most of the remaining time lay before the grant. Same seeds and commit:
 
 | Evidence | Geometric mean | Bytes under a grant |
 |---|--:|--:|
@@ -79,7 +79,7 @@ A grant for every path at all times would remove the rest, but a hub would then 
 | Design | What happened | Now |
 |---|---|---|
 | No repair beside a second path | Over half of the time that remained under light loss was critical flows whose two paths share the lossy link | They keep their retransmissions |
-| A line that the estimator blames, at a light load, counts as random loss (737fc0a2) | The load is relative to the stated capacity. Lines throttled to 300 kbit/s got 9% more bytes into their full buffers | Only rate control's experiment gives that verdict, and a queue ends a grant unless the loss was also seen without one. Under 0.5% |
+| A line that the estimator blames, at a light load, counts as random loss | The load is relative to the stated capacity. Lines throttled to 300 kbit/s got 9% more bytes into their full buffers | Only rate control's experiment gives that verdict, and a queue ends a grant unless the loss was also seen without one. Under 0.5% |
 | The hold time inside the coded packet | A retransmission was held again behind the unrepairable start of an outage, 433 ms in all against a limit of 300 | Each transmission states what is left |
 | Holding TCP's acknowledgments | Each lost one stalled the sender for a round trip. The download had 46% to 64% of the line, behind a queue of 150 ms | They pass: 61% to 73% |
 | A hold of two rounds instead of four, so that TCP sees a queue's loss | With an earlier start after a slow start, 46% to 64% against 58% to 67%: no gain while acknowledgments were held | Kept, for the bound on the delay |

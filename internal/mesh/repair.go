@@ -11,6 +11,8 @@ const (
 	MaxRepairCopyCount = 3
 	// MaxRepairRequestCount is how often a receiver requests one packet.
 	MaxRepairRequestCount = 4
+	// RepairHoldRoundCount is for how many of those requests it holds the later packets of the flow.
+	RepairHoldRoundCount = 2
 	// RepairMarkerCount markers follow the last packet of a stream, RepairMethod.MaxWait apart, so that its loss shows too.
 	RepairMarkerCount = 3
 	// MaxRepairMemory is the number of bytes that a data plane uses for the packets that it may retransmit.

@@ -127,7 +127,7 @@ func selectHoldTime(method mesh.RepairMethod, roundTrip time.Duration) time.Dura
 	if method.MaxDelay == 0 {
 		return method.MaxWait + timeUnit
 	}
-	return min(method.MaxDelay, 2*mesh.GetRepairRetryInterval(roundTrip)+timeUnit)
+	return min(method.MaxDelay, mesh.RepairHoldRoundCount*mesh.GetRepairRetryInterval(roundTrip)+timeUnit)
 }
 
 func (s *Sender) appendHeader(now mesh.Time, buffer []byte, kind byte, sequence int64, holdTime time.Duration) []byte {

@@ -68,9 +68,10 @@ func selectMethod(flowPolicy *policy.Policy, c conditions) (selected mesh.Repair
 	if flowPolicy.Repair == policy.RepairNone || !c.retransmitted.Contains(flowPolicy.Priority) {
 		return selected
 	}
-	sla, targetLoss := flowPolicy.SLA, defaultTargetLoss
+	// Without a loss limit the method serves TCP, which takes a packet for lost once the receiver's hold has ended.
+	sla, targetLoss, roundCount := flowPolicy.SLA, defaultTargetLoss, mesh.RepairHoldRoundCount
 	if sla.LossPercent != policy.NoLossLimit {
-		targetLoss = targetShare * sla.LossPercent / 100
+		targetLoss, roundCount = targetShare*sla.LossPercent/100, mesh.MaxRepairRequestCount
 	}
 	slack := min(sla.Latency-c.roundTrip, mesh.MaxRepairDelay)
 	if slack < minWait { // The path is too slow in any case, but its users still gain.
@@ -79,7 +80,7 @@ func selectMethod(flowPolicy *policy.Policy, c conditions) (selected mesh.Repair
 	// Retransmission costs almost nothing without loss, so it stands by even while the loss is within the limit.
 	best := outcome{loss: 1}
 	for method := range listMethods(flowPolicy, c, slack) {
-		next := predictOutcome(method, c, slack)
+		next := predictOutcome(method, c, slack, roundCount)
 		isUseless := method.MaxDelay == 0 && (c.loss <= targetLoss || next.loss > c.loss/2)
 		if isUseless || next.cost > maxCost || next.jitter > max(sla.Jitter, c.jitter+c.jitter/8) {
 			continue
@@ -130,8 +131,8 @@ func listMethods(flowPolicy *policy.Policy, c conditions, slack time.Duration) f
 	}
 }
 
-// predictOutcome assumes independent loss that is equal in both directions, and full parity groups.
-func predictOutcome(method mesh.RepairMethod, c conditions, slack time.Duration) outcome {
+// predictOutcome assumes independent loss that is equal in both directions, and full parity groups. It counts roundCount requests.
+func predictOutcome(method mesh.RepairMethod, c conditions, slack time.Duration, roundCount int) outcome {
 	copyCount := float64(method.CopyCount)
 	delivery := 1 - math.Pow(c.loss, copyCount) // of one parity packet, request or retransmission
 	result, delaySum := outcome{loss: c.loss}, 0.0
@@ -141,7 +142,7 @@ func predictOutcome(method mesh.RepairMethod, c conditions, slack time.Duration)
 	}
 	// Heavy loss also takes the packets that would reveal a gap.
 	delay := time.Duration(float64(method.MaxWait)*(1+2*c.loss)) + c.roundTrip + c.jitter
-	for round := 0; round < mesh.MaxRepairRequestCount && delay <= min(method.MaxDelay, slack); round++ {
+	for round := 0; round < roundCount && delay <= min(method.MaxDelay, slack); round++ {
 		restored := result.loss * delivery * delivery
 		result.cost += result.loss * delivery * copyCount
 		result.loss, delaySum = result.loss-restored, delaySum+restored*float64(delay)

@@ -47,13 +47,20 @@ func TestSelectMethodTakesTheCheapestThatMeetsTheSLA(t *testing.T) {
 	}
 }
 
+func TestTransferUnderHeavyLossIsRepairedWithinTheHold(t *testing.T) {
+	transfer := newPolicy(4, policy.NoDurationLimit, policy.NoDurationLimit, policy.NoLossLimit)
+	if method := selectMethod(transfer, conditions{loss: 0.1, roundTrip: 30 * time.Millisecond, retransmitted: allPriorities}); method.CopyCount != 2 {
+		t.Errorf("method %+v, expected two copies of each request and retransmission", method)
+	}
+}
+
 func TestSelectMethodKeepsTheLimitsOfACall(t *testing.T) {
 	call := newPolicy(1, 150*time.Millisecond, 10*time.Millisecond, 1)
 	for loss := 0.002; loss < 0.5; loss *= lossStep {
 		for roundTrip := 5 * time.Millisecond; roundTrip < 145*time.Millisecond; roundTrip += 10 * time.Millisecond {
 			c := conditions{loss: loss, roundTrip: roundTrip, jitter: 4 * time.Millisecond, retransmitted: allPriorities, coded: allPriorities}
 			method, slack := selectMethod(call, c), call.SLA.Latency-roundTrip
-			jitter := predictOutcome(method, c, slack).jitter
+			jitter := predictOutcome(method, c, slack, mesh.MaxRepairRequestCount).jitter
 			if jitter > call.SLA.Jitter || method.KeepsOrder || max(method.MaxDelay, method.MaxWait) > slack {
 				t.Errorf("loss %v, round trip %v: method %+v has a jitter of %v, holds packets or exceeds %v", loss, roundTrip, method, jitter, slack)
 			}
