@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup/pathgrouptest"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -82,4 +83,16 @@ func TestMoveReachesALateSiteInTimeDespiteThreeLosses(t *testing.T) {
 	}
 	f.Run(time.Second)
 	f.expectPath(1, paths[1])
+}
+
+// Both flows share one update, which prefers the path of the later one.
+func TestBindingTakesItsOwnPathIfNoOtherDelivers(t *testing.T) {
+	f, ownPath := newFixture(t), pathgrouptest.NewPath(4, 3)
+	f.addMember(f.openGroup(remoteClass, ownPath), 1)
+	f.addMember(f.openGroup(remoteClass, paths[0]), 2)
+	for _, path := range paths {
+		f.SetPathDown(f.owner.Site, path, true)
+	}
+	f.Run(time.Second)
+	f.expectPath(1, ownPath)
 }

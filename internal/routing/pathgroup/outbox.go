@@ -21,6 +21,8 @@ const (
 	lossAttempt = 2
 	sendWindow  = 256
 	lossWindow  = 2
+	// maxExtraPathCount further paths carry every second repetition from then on.
+	maxExtraPathCount = 3
 	// While items wait for the window, each acknowledgement adds windowIncrement updates to it, until an update is lost or late.
 	windowIncrement = 7
 	// maxRoutineInFlight keeps a burst from overflowing the receiver's socket buffer before its next tick: further updates are urgent.
@@ -350,6 +352,11 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if path.Site != 0 {
 		o.sender.Send(now, path, urgency, o.writer.Bytes()) // A refusal counts as a loss.
 	}
+	if p.attempt >= lossAttempt && p.attempt%2 == 0 && p.backlog.getMargin(now) == 0 {
+		for _, other := range listOtherPaths(update.items, path) {
+			o.sender.Send(now, other, urgency, o.writer.Bytes())
+		}
+	}
 	if margin := p.backlog.getMargin(now); p.attempt == 0 || !hasGroup {
 		timeout += margin
 	} else {
@@ -360,6 +367,24 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if p.inFlightCount++; p.silenceTime == 0 {
 		p.silenceTime = now
 	}
+}
+
+// listOtherPaths returns up to maxExtraPathCount paths of the owned groups and members in items, other than sentPath.
+// P6 counts from the time at which a flow's own path delivers, and the preferred path is that of only one group.
+func listOtherPaths(items []sentItem, sentPath mesh.Path) (paths []mesh.Path) {
+	for _, sent := range items {
+		group, _ := sent.item.(*Group)
+		if member, isMember := sent.item.(*Member); isMember {
+			group = member.group
+		}
+		if group == nil || !group.IsOwned || len(paths) == maxExtraPathCount {
+			continue
+		}
+		if path := group.Paths.Primary; path != sentPath && !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 func (o *outbox) appendRecords(p *peer) (items []sentItem) {
