@@ -103,7 +103,7 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	// A return shows only after a handshake and a round trip, for which a slow path needs more time than the promise allows for.
 	delay := group.Service.FailoverDelay + max(0, retestInterval+3*min(current.Timeout, time.Second)-minNoticedReturn)
 	if group.getProbedTime(now, group.ReachableTime) < delay {
-		watchSite(group, plan)
+		watchSite(now, group, plan)
 	}
 	group.ReachableTime = cmp.Or(group.Site.SilenceTime, group.ReachableTime)
 	remainingTime := delay - group.getProbedTime(now, group.ReachableTime)
@@ -146,7 +146,7 @@ func (g *Group) awaitsRelayedAnswer(now mesh.Time) bool {
 
 // watchSite tests the permitted paths to the site of group. Each may have delivered until its first test, and
 // an untested relay until its report.
-func watchSite(group *Group, plan *Plan) {
+func watchSite(now mesh.Time, group *Group, plan *Plan) {
 	untestedTime := group.Site.LegTime
 	for index := range group.Paths {
 		path := &group.Paths[index]
@@ -154,6 +154,10 @@ func watchSite(group *Group, plan *Plan) {
 			continue
 		}
 		plan.Tests = append(plan.Tests, path)
+		// It may have answered and stopped between two steps, and so never have been a target.
+		if path.LastRoundTripTime > group.StartTime && path.Timeout < mesh.MaxRoundTripAge {
+			group.ReachableTime = max(group.ReachableTime, min(now, path.AnswerTime.Add(path.Timeout)))
+		}
 		if path.Liveness < LivenessDown && path.IsTesting {
 			untestedTime = max(untestedTime, path.LastTestTime)
 		}
