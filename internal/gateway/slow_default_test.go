@@ -113,6 +113,23 @@ func TestFlowThatWaitsForItsSiteIsExpectedToPassOverASlowDefaultPath(t *testing.
 	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
 }
 
+// The site first answers on a tunnel that the policy forbids. Two permitted ones recover together, and the later entry answers first.
+func TestFlowTakesADefaultPathThatRecoversWithAnotherLateInItsWait(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.applyEdit("update policy voice transports=[broadband,cellular]")
+	f.openSettledFlow(toTarget, "default")
+	failUplinks(f.source, mpls, isp, lte)
+	f.source.Impairments[isp] = addDelay(100 * time.Millisecond)
+	f.RunFor(mesh.MaxMeasurementAge + time.Second)
+	failUplinks(f.source, isp, lte)
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(3100 * time.Millisecond)
+	failUplinks(f.source)
+	f.waitUntil(2*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	f.expectDecision(id, isp, mesh.ReasonDefaultPath)
+}
+
 // Two uplinks recover together just before the wait ends, and the preferred one answers after it.
 func TestFirstFlowIsExpectedToPassOverADefaultPathThatHasJustRecovered(t *testing.T) {
 	t.Parallel()

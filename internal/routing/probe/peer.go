@@ -26,6 +26,7 @@ type Peer struct {
 
 	aliveCount        int       // the number of monitors in StateAlive
 	reachableTime     mesh.Time // when aliveCount last became positive
+	recoveryTime      mesh.Time // the latest Monitor.RecoveryTime
 	lastRoundTripTime mesh.Time
 	handshakeTime     mesh.Time
 	restartTime       mesh.Time

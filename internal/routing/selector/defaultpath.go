@@ -100,8 +100,18 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 	deadline := max(request.FirstAnswerTime.Add(orderTimeout), min(firstAnswerTime.Add(orderTimeout), lastWaitTime))
 	// The tunnels to a site answer within moments of each other, however long the flow has waited for the first.
 	deadline = max(deadline, firstAnswerTime.Add(betterPathTimeout))
+	if hasRecovered { // A preferred tunnel may have recovered with it, and be slower or lack the budget for a test.
+		deadline = max(deadline, firstAnswerTime.Add(retestInterval+min(best.Timeout, searchTimeout)))
+	}
 	if mayBeSlow {
 		deadline = max(deadline, slowPathDeadline)
+	}
+	// A preferred tunnel that has answered in time may need a second round trip to confirm its recovery.
+	lastRecoveryTime := deadline
+	for _, preferred := range plan.Tests {
+		if preferred != best && preferred.Liveness == LivenessUp && preferred.RecoveryTime != 0 && preferred.RecoveryTime <= lastRecoveryTime {
+			deadline = max(deadline, preferred.RecoveryTime.Add(min(preferred.Timeout, searchTimeout)))
+		}
 	}
 	// A flow without a ready path is refused after its timeout, and a very slow path is ready only briefly.
 	isLastChance := request.Age > maxSlowPathWait && now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge-expiryMargin
