@@ -77,3 +77,25 @@ Of 500 seeds at ce5ce90, 5 violated a promise. Of the first 363 on a build with 
 | 710244 | P4, `failover`, `availability` | Half of all uplinks had 2.36 s of delay | The refusal is fixed ([bug 310](bug-310-restarted-default-wait.md)). The others match bugs [321](bug-321-slow-default-path.md) and [91](bug-91-contract-exemptions.md), and were traced only in part |
 | 745013 | `availability` | Repeated restore records extended a wait | Fixed: [bug 460](bug-460-repeated-restore-record.md) |
 | 745578 | P5 | A site missed a close, the owner lost its disk, and the flow returned on another path | The trigger of [bug 302](bug-302-closed-flow-restored.md) |
+
+## Seeds from 1000000
+
+At f894c6d8, 4 of 197 seeds had a violation. The later ones ran under the [narrower checker](strict-checkers.md#allowances-that-path-groups-and-standbys-had-added), on builds that changed every few minutes, so they give no rate for any one commit.
+
+| Seed | Promise | Cause | Result |
+|---|---|---|---|
+| 1000037 | `service_affinity` | A tuple's query expired while the gateway waited 40 s for the replicas | Fixed: that time does not count |
+| 1000051 | P5 | An edit had forbidden the path on which the peer held a reopened tuple | Fixed: it keeps that path for its dwell time |
+| 1000074, 1000736 | `service_affinity` | The site failed 0.25 and 0.57 s after the owner's reboot | [Bug 920](bug-920-site-fails-at-reboot.md) |
+| 1000430 | P4 | The checker judged a reopened tuple's default order from its reply, and not from its request | Fixed in the checker |
+| 1000451 | `availability` | Only the oldest waiting flow tested its former paths during the wait for a silent site | Fixed |
+| 1000531 | P2 | The checker counted a change of site that had never arrived before a reboot | Fixed in the checker |
+| 1000596 | `service_affinity` | The owner's pause counted as the silence of a reopened tuple's site | Fixed |
+| 1000635 | P4 | Two tunnels recovered late in a flow's wait, and the preferred one was tested 250 ms later | Fixed: a recovery retests the peer's other paths, and extends the wait |
+| 1000658 | `service_affinity` | A second path answered and stopped between two steps | Fixed: any answer restarts the failover delay |
+| 1000665 | P6 | One update held flows of several paths, and was repeated only on that of the last | Fixed: it takes all of them |
+| 1000722; 1000814, 1000818 | `service_affinity`; P4 | Not traced. They resemble 1000658 and 1000635 | They pass with those two fixes |
+| 1000673, 1000811 | P4 | The preferred tunnel had delivered for 70 ms, or had a round trip over 1.3 s and its site returned late | [Bug 321](bug-321-slow-default-path.md) |
+| 1000102, 1000484, 1000799 | `routes` | A gateway lacked a route for over 15 s | See [route announcements](route-announcements.md) |
+
+The fix of [bug 543](bug-543-new-flow-after-direction-change.md) made a recovered default path need two round trips, which a flow late in its wait did not allow for. It now does.
