@@ -85,6 +85,19 @@ func TestMoveReachesALateSiteInTimeDespiteThreeLosses(t *testing.T) {
 	f.expectPath(1, paths[1])
 }
 
+func TestVeryLateSiteGetsFewRepetitionsOfAMove(t *testing.T) {
+	f := newFixture(t)
+	f.remote.Backlog = time.Second
+	group := f.openFlow()
+	f.Run(2 * time.Second)
+	previousCount := f.owner.SentCount
+	f.expectMove(group, mesh.ReasonLowerCost, paths[1], nil)
+	f.Run(2 * time.Second)
+	if count := f.owner.SentCount - previousCount; count > 3 {
+		t.Errorf("%d messages for one move, expected at most 3", count)
+	}
+}
+
 // Both flows share one update, which prefers the path of the later one.
 func TestBindingTakesItsOwnPathIfNoOtherDelivers(t *testing.T) {
 	f, ownPath := newFixture(t), pathgrouptest.NewPath(4, 3)

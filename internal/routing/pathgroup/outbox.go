@@ -46,6 +46,7 @@ const (
 	maxBacklogMargin = 400 * time.Millisecond
 	backlogLifetime  = 2 * time.Second
 	// A timeout despite that margin suggests loss, and on a congested line a group needs more than two further attempts.
+	// That does not apply to a site that is later than maxBacklogMargin, whose lateness explains the timeout.
 	maxBacklogRetryTimeout = 3 * retryStep
 	// silentTimeout applies to routine updates while no path to the site is live, so that silence lowers the load.
 	silentTimeout = 5 * time.Second
@@ -352,12 +353,12 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if path.Site != 0 {
 		o.sender.Send(now, path, urgency, o.writer.Bytes()) // A refusal counts as a loss.
 	}
-	if p.attempt >= lossAttempt && p.attempt%2 == 0 && p.backlog.getMargin(now) == 0 {
+	if p.attempt >= lossAttempt && p.attempt%2 == 0 && p.backlog.getMargin(now) == 0 && o.hasLivePath(now, p.site) {
 		for _, other := range listOtherPaths(update.items, path) {
 			o.sender.Send(now, other, urgency, o.writer.Bytes())
 		}
 	}
-	if margin := p.backlog.getMargin(now); p.attempt == 0 || !hasGroup {
+	if margin := p.backlog.getMargin(now); p.attempt == 0 || !hasGroup || p.backlog.duration >= maxBacklogMargin {
 		timeout += margin
 	} else {
 		timeout = max(timeout, min(retryStep+margin, maxBacklogRetryTimeout))
@@ -367,6 +368,11 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if p.inFlightCount++; p.silenceTime == 0 {
 		p.silenceTime = now
 	}
+}
+
+func (o *outbox) hasLivePath(now mesh.Time, site mesh.SiteID) bool {
+	_, _, isLive := o.prober.SelectControlPath(now, site, 0)
+	return isLive
 }
 
 // listOtherPaths returns up to maxExtraPathCount paths of the owned groups and members in items, other than sentPath.

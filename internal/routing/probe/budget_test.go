@@ -3,7 +3,33 @@ package probe
 import (
 	"testing"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
+
+// classRecorder notes the class of each probe, and sends none.
+type classRecorder struct {
+	*tunnelEnd
+	classes []mesh.MessageClass
+}
+
+func (r *classRecorder) SendProbe(_ mesh.Time, _ mesh.Path, _ mesh.Urgency, class mesh.MessageClass, _ []byte) bool {
+	r.classes = append(r.classes, class)
+	return true
+}
+
+func TestOnlyTheFirstTestAfterASitesReturnUsesTheBudgetOfVerdicts(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	shard, recorder := f.receiver.prober, &classRecorder{tunnelEnd: f.receiver}
+	shard.options.Sender = recorder
+	idle := shard.MonitorPath(mesh.Path{Site: f.receiver.monitor.Path.Site, Local: 1, Remote: 1})
+	idle.state, idle.lastTestTime, idle.Peer.reachableTime = StateDown, f.now.Add(-time.Second), f.now
+	shard.Test(f.now, idle)
+	shard.Test(f.now.Add(minRetestInterval), idle)
+	if classes := recorder.classes; len(classes) != 2 || classes[0] != mesh.ClassVerdict || classes[1] == mesh.ClassVerdict {
+		t.Errorf("classes %v, expected two of which only the first is %v", classes, mesh.ClassVerdict)
+	}
+}
 
 func TestExhaustedBudgetDoesNotStarveVerdict(t *testing.T) {
 	for _, isPeerAnswering := range []bool{false, true} {
