@@ -199,7 +199,8 @@ func (c *checker) areConnected(trace *routeTrace, instant time.Duration) bool {
 	}
 	for path := range c.model.GetUnloadedSnapshot(instant).Paths(trace.observer, trace.origin, nil) {
 		quality := c.model.MeasureRoute(groundtruth.NewSymmetricRoute(trace.observer, path), instant)
-		if quality.Forward.MeanDelivery*quality.Reverse.MeanDelivery >= minSpreadDelivery && quality.Latency() <= maxSpreadRoundTrip {
+		if quality.Forward.MeanDelivery*quality.Reverse.MeanDelivery >= minSpreadDelivery && quality.Latency() <= maxSpreadRoundTrip &&
+			c.isOpenBetweenNATs(trace.observer, path, instant) {
 			return true
 		}
 	}
