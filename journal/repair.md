@@ -9,17 +9,17 @@ On a site's only line, 2% loss each way cut a download to 13% of the line and co
 
 `go test ./internal/dataplane/forwarder/e2e -run '^$' -bench LossyLine -benchtime 1x` starts its traffic with the loss, and runs for 30 s with a round trip of 30 ms:
 
-| Loss each way | 2%, no repair | 2%, five runs | 10%, no repair | 10% |
+| Loss each way | 2%, no repair | 2%, seven runs | 10%, no repair | 10%, two runs |
 |---|--:|--:|--:|--:|
-| Round trips that a call lost, % | 3.8 | 0.03 to 0.10 | 18.4 | 0.17 |
-| Payments within one extra round trip, % | 96.4 | 99.1 to 99.8 | 78.8 | 98.6 |
-| One CUBIC download, % of the line | 13 | 61 to 73 | 2.7 | 27 |
+| Round trips that a call lost, % | 3.8 | 0.03 to 0.10 | 18.4 | 0.10, 0.13 |
+| Payments within one extra round trip, % | 96.4 | 98.9 to 99.8 | 78.8 | 98.1, 99.1 |
+| One CUBIC download, % of the line | 13 | 58 to 73 | 2.7 | 52, 55 |
 
 With 2% loss that begins during the traffic and lasts 40 s (three runs, round trip 34 ms): a call lost 1 or 2 of 2,000 packets, and the download kept 69%, 74% and 75% of the line, on which it gets 90% without loss.
 The 99th percentile of 225 payments was 87, 89 and 109 ms, against a usual 68. The targets were 0.2%, 70% and one extra round trip, so the download and the payments each missed in one run of three.
 
 **What stands in the way** of the download is its first ten seconds. It waits about 3 s for rate control's verdict that the loss is random, and CUBIC then needs about 6 s to regain a window that the holds
-have doubled. After 25 s it has 86% to 91% of the line. At 10% loss the verdict is the same, but the download stayed slow; that was not examined.
+have doubled. After 25 s it has 86% to 91% of the line.
 
 **The suite**, simulated with 40 gateways and three reporting seeds of its 23 families at a93cd78b, against `--disable repair`. No run had a violation.
 
@@ -83,6 +83,7 @@ A grant for every path at all times would remove the rest, but a hub would then 
 | The hold time inside the coded packet | A retransmission was held again behind the unrepairable start of an outage, 433 ms in all against a limit of 300 | Each transmission states what is left |
 | Holding TCP's acknowledgments | Each lost one stalled the sender for a round trip. The download had 46% to 64% of the line, behind a queue of 150 ms | They pass: 61% to 73% |
 | A hold of two rounds instead of four, so that TCP sees a queue's loss | With an earlier start after a slow start, 46% to 64% against 58% to 67%: no gain while acknowledgments were held | Kept, for the bound on the delay |
+| A transfer's method chosen for four rounds, of which the hold covers two | At 10% loss TCP still saw 0.4%, and had 27% of the line | Chosen for two, so each is sent twice: 53% |
 | A grant every second | About 8 kbit/s more at a branch | Every 3 s without measured loss |
 | Markers after a quarter of the slack | They cost more than the retransmissions: 3 to 4 points of overhead | After 60% of it under light loss: 1 point |
 | A plan for all 200 policies at each edit | 9% of the simulator's time in `main-job` | Kept unless an SLA changes, and the search ends at the first cheap method |
