@@ -10,8 +10,8 @@ Two random seeds broke the limit of 15 s for a route to reach a connected site. 
 For the second I first timed the branch's own requests. That missed the case, because a relay pushes a set whose base it knows without being asked.
 A plain timeout would make a slow line fetch a large table from six neighbors at once.
 
-Seed 1000799 still fails at `8bf8a4ac`, and no gateway could pass it. A branch with one line behind a NAT restarts with an empty disk while both relays, the only sites with a public address, are paused for 25 s.
-The check of `routes` counts the tunnel between two NATs as a connection, although nothing can open it. The other checks require such a tunnel to be open (`isOpenBetweenNATs`), and with that condition the seed passes. The check is unchanged.
+Seed 1000799 failed too, and no gateway could have passed it. A branch with one line behind a NAT restarts with an empty disk while both relays, the only sites with a public address, are paused for 25 s.
+The check of `routes` counted the tunnel between two NATs as a connection, although nothing could open it. Like the other checks, it now requires such a tunnel to be open (`b08cdce6`).
 
 ## Withdrawals for the Flow API
 
