@@ -52,6 +52,8 @@ The time is outside the snapshot, so mesh IDs stay reproducible. Files below lev
 So does one whose clocks read that time at every boot, as from an image without a real-time clock. `TestEmptyReplicasWithinTheFoundingPeriodReuseNoVersionNumber` is the expected failure.
 The statement is then `init` itself. The old expected failure ran in exactly that period; its replacement keeps the fault, lets the period pass, and demands a refusal.
 
+A replica could erase the time from its genesis file once the group has formed, but the fault is that it gets that file again. So within those minutes the inputs stay equal, and only the command in every deployment closes the case.
+
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
 `TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore, and fails likewise.
 `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber` was an expected failure, and `TestRestoreFoundsMeshWithoutItsBranches` covers its override.

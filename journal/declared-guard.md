@@ -51,6 +51,8 @@ The limit of 2²⁸ packets per key was reported as ignoring large packets. It d
 - **A call's worst round trip during an edit is 8 to 25 ms on one core**, against a target of 5. An edit costs about 15 ms in `Config.Apply`, mostly two encodings of the inventory for its digest,
   and one that removes prefixes replaces both tables, about 19 ms. With one processor the Go runtime polls the network only every 10 ms.
   `GOMAXPROCS=2` on one core cut 32 to 46 ms to 9 to 11 on a busy machine, but cost 5% to 25% of one stream's throughput in three alternating runs, so it was not kept. 3 gave 10 to 25 ms.
+  A second processor only around each job (`e1d44546`, reverted) gave 8 to 56 ms against 20 to 57, in six edits each on a machine so busy that an idle call had up to 52 ms. That shows no gain, and nothing near 5 ms.
+  The next step is to hash the inventory by parts, because its encodings are 70% of `Config.Apply`. That changes the digest, so it needs a feature level.
 - **One restart of nine took 1.5 s** on one core. The cause was not measured; the 100,000 routes of the main table are being added at that time, one request each.
 - **A mesh without an address space takes 2 to 3 s an edit**, in replacing the filter's sets. So does a site whose summary has a cleartext route.
 
