@@ -36,7 +36,10 @@ Lines of 500 Mbit/s and more therefore keep their offloads.
 With a fifth of the true capacity stated, the mean of the first 15 s was half of the line.
 
 **Downloads** have a scheduler of their own, and a rate of their own, because the inventory often lacks it. Starting from the upload's capacity would have capped a 50/2 line for over ten seconds.
-So there is no limit until a queue shows, and the packets then arrive at exactly the line's rate. Cutting to the median of three intervals' rates gave 13.9 of 19 Mbit/s, because the first still held the slow start; it is now their maximum.
+So there is no limit until a queue shows, and the packets then arrive at exactly the line's rate. Cutting to the median of three intervals' rates gave 13.9 of 19 Mbit/s, because the first still held the slow start; their maximum gave 16.0.
+On a busy machine, whose jitter looks like a queue, repeated cuts still left 11.5 to 12.8. Cutting only when the line has delivered less than the limit, or during a search, gave 17.2 to 17.5.
+
+A slow start queues at the carrier before it queues here. Beside a call, dropping at a queue of 3 ms instead of 15 cut the call's 99th percentile from 103 ms to 68 and 78, for 3% to 4% of the rate (one run, and two).
 
 The first benchmark showed no harm from a download without any scheduler (31 ms). Its sender shared a namespace with the modem's queue, so TCP's small queues paced it.
 
@@ -58,5 +61,5 @@ The parts are up to 100 ms until the next probe, 200 for two more, a timeout of 
 
 ## Not built
 
-A client that only receives gets its reset late. An SLA breach on every uplink does not move new connections to a hub, and a drain does not apply. A download's slow start still queues at the carrier until its first drop.
+A client that only receives gets its reset late. An SLA breach on every uplink does not move new connections to a hub, and a drain does not apply. A process that is paused in the microseconds between a decision and its verdict places that one connection late.
 The history gives no diagnosis for these paths.

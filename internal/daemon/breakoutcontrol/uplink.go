@@ -33,6 +33,7 @@ type Forwarder interface {
 	ScheduleBreakout(now mesh.Time, uplink mesh.UplinkIndex, label *scheduler.Label) (isAdmitted bool)
 	HandleBreakoutDelay(now mesh.Time, uplink mesh.UplinkIndex, sendTime mesh.Time, delay time.Duration)
 	TakeReceivedSize(uplink mesh.UplinkIndex) int
+	HasCriticalPackets(now mesh.Time, uplink mesh.UplinkIndex) bool
 }
 
 var fairnessSeed = maphash.MakeSeed()
@@ -122,6 +123,7 @@ func (w *uplinkWorker) scheduleDownload(now mesh.Time, label *scheduler.Label) (
 		w.rateMutex.Lock()
 		w.downloads.SetCapacity(now, w.rate.Advance(now, w.forwarder.TakeReceivedSize(w.index), w.downloadedSize))
 		w.rateMutex.Unlock()
+		w.downloads.SetEarlySignals(w.forwarder.HasCriticalPackets(now, w.index))
 		w.rateTime, w.downloadedSize = now, 0
 	}
 	if isAdmitted = w.downloads.Admit(now, label); !isAdmitted {

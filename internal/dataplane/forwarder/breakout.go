@@ -35,6 +35,13 @@ func (f *Forwarder) TakeReceivedSize(uplink mesh.UplinkIndex) int {
 	return int(f.uplinks[uplink].receivedSize.Swap(0))
 }
 
+// HasCriticalPackets reports whether uplink has lately sent one, of the mesh or of breakout.
+func (f *Forwarder) HasCriticalPackets(now mesh.Time, uplink mesh.UplinkIndex) bool {
+	f.uplinks[uplink].mutex.Lock()
+	defer f.uplinks[uplink].mutex.Unlock()
+	return f.uplinks[uplink].scheduler.HasCriticalPackets(now)
+}
+
 // takeBreakoutLocked moves the packets that the kernel holds out of the batch, and collects those that the scheduler has dropped.
 func (w *queueSender) takeBreakoutLocked() {
 	w.breakout, w.droppedIDs = w.breakout[:0], w.scheduler.TakeDroppedKernelIDs(w.droppedIDs[:0])

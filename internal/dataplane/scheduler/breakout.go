@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -15,4 +16,16 @@ func (l *Label) IsBreakout() bool { return l.Route.Path.Site == mesh.InternetSit
 func (s *Scheduler) TakeDroppedKernelIDs(ids []uint32) []uint32 {
 	ids, s.droppedKernelIDs = append(ids, s.droppedKernelIDs...), s.droppedKernelIDs[:0]
 	return ids
+}
+
+// HasCriticalPackets reports whether the uplink has lately sent one.
+func (s *Scheduler) HasCriticalPackets(now mesh.Time) bool {
+	return s.criticalTime != 0 && now.Sub(s.criticalTime) < shapingDuration
+}
+
+// SetEarlySignals makes the Scheduler of an uplink's downloads drop from the non-critical flows at a far shorter queue.
+func (s *Scheduler) SetEarlySignals(isEarly bool) {
+	for priority := policy.LowestCriticalPriority + 1; priority < mesh.PriorityCount; priority++ {
+		s.uplink.queues[priority].signalsEarly = isEarly
+	}
 }

@@ -18,6 +18,9 @@ var (
 	// shaperDelays has a target above CoDel's usual 5 ms. A flow's queue delays only that
 	// flow, and one CUBIC stream needs a queue of about half its round trip to keep the link full.
 	shaperDelays = delayLimits{target: 15 * time.Millisecond, interval: 100 * time.Millisecond, maxDelay: 250 * time.Millisecond}
+	// earlyDelays applies to downloads beside a call. They arrive at the line's rate, so while their queue here grows by 1 ms,
+	// a slow start adds 10 to the carrier's. The price is throughput for a single stream with a long round trip.
+	earlyDelays = delayLimits{target: 3 * time.Millisecond, interval: 20 * time.Millisecond, maxDelay: 250 * time.Millisecond}
 	// rateLimitDelays applies behind a rate limit, whose cuts may be undone within a second. The queue absorbs such a cut: TCP
 	// follows a longer round trip at once, but takes many seconds to regain a window. The target is an intercontinental round trip.
 	rateLimitDelays = delayLimits{target: 200 * time.Millisecond, interval: 500 * time.Millisecond, maxDelay: 400 * time.Millisecond}

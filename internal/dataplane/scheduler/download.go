@@ -69,17 +69,26 @@ func (d *DownloadRate) Advance(now mesh.Time, meshSize, breakoutSize int) units.
 		d.raiseRate(now, arrivalRate)
 	// A delay that stays as it was after a cut is that of a longer route, and one beside little traffic has another cause.
 	case delay > d.cutDelay+maxDownloadDelay && arrivalRate > max(d.minRate, d.rate/2):
-		d.cutDelay = delay
-		d.cutRate(now, slices.Max(d.arrivalRates[:])) // The queue may have begun only in the latest interval.
+		// The queue may have begun only in the latest interval.
+		if lineRate := slices.Max(d.arrivalRates[:]); d.isTooHigh(lineRate, delay) {
+			d.cutDelay = delay
+			d.cutRate(now, lineRate)
+		}
 	}
 	return units.Rate(8 * max(d.rate-d.meshRate, minBreakoutShare*d.rate) / capacityShare)
 }
 
-func (d *DownloadRate) cutRate(now mesh.Time, arrivalRate float64) {
-	if d.rate != 0 {
-		arrivalRate = min(arrivalRate, d.rate)
+// isTooHigh reports whether the rate can be the cause of delay. On a line that delivers it, the cause is jitter, or a sender's slow start.
+func (d *DownloadRate) isTooHigh(lineRate float64, delay time.Duration) bool {
+	const tolerance, maxJitter = 0.03, 50 * time.Millisecond
+	return d.rate == 0 || lineRate < (1-tolerance)*d.rate || lineRate < (1+tolerance)*d.rate && (d.growth != 0 || delay > maxJitter)
+}
+
+// cutRate ends a search no lower than it began if the line has delivered that, so that jitter cannot lower the rate step by step.
+func (d *DownloadRate) cutRate(now mesh.Time, lineRate float64) {
+	if d.rate = max(downloadShare*lineRate, d.minRate); d.growth != 0 && lineRate >= d.startRate {
+		d.rate = max(d.rate, d.startRate)
 	}
-	d.rate = max(downloadShare*arrivalRate, d.minRate)
 	if d.growth != 0 && d.rate > (1+cautiousRange)*d.startRate {
 		d.pause = 0
 	}

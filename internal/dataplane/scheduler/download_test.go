@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ type downloadLine struct {
 	now                mesh.Time
 	lineRate, meshRate units.Rate
 	routeDelay         time.Duration // that a longer route adds to every round trip
+	jitter             *rand.Rand    // adds up to 20 ms to each, unless it is nil
 	limit              units.Rate
 	queuedSeconds      float64
 }
@@ -31,7 +33,11 @@ func (l *downloadLine) runFor(duration time.Duration) (meanRate units.Rate, maxD
 		arrived := min(line, offered+l.queuedSeconds*line/seconds)
 		l.queuedSeconds = min(l.queuedSeconds+(offered-arrived)/line*seconds, 0.5)
 		delay := time.Duration(l.queuedSeconds * float64(time.Second))
-		l.HandleDelay(delay + l.routeDelay)
+		sample := delay + l.routeDelay
+		if l.jitter != nil {
+			sample += time.Duration(l.jitter.Int64N(int64(20 * time.Millisecond)))
+		}
+		l.HandleDelay(sample)
 		meshSize := int(float64(l.meshRate) * seconds / 8)
 		l.limit = l.Advance(l.now, meshSize, int(arrived*seconds/8)-meshSize)
 		meanRate, maxDelay = meanRate+(units.Rate(arrived)-l.meshRate)/units.Rate(stepCount), max(maxDelay, delay)
@@ -52,9 +58,13 @@ func TestDownloadRateFindsTheLineAndLeavesNoQueue(t *testing.T) {
 			}
 		}
 		check("alone", 85*units.Mbit)
-		l.meshRate = 40 * units.Mbit
+		l.jitter = rand.New(rand.NewPCG(1, 2))
+		check("with jitter", 85*units.Mbit)
+		l.jitter, l.meshRate = nil, 40*units.Mbit
 		check("beside the mesh", 45*units.Mbit)
-		l.meshRate, l.routeDelay = 0, 30*time.Millisecond
+		l.meshRate = 0
+		check("after the mesh", 85*units.Mbit)
+		l.routeDelay = 30 * time.Millisecond
 		if rate, _ := l.runFor(10 * time.Second); rate < 75*units.Mbit {
 			t.Errorf("%s: %v after a longer route, expected one cut at most", name, rate)
 		}

@@ -7,9 +7,10 @@ import (
 
 // fairQueue divides its service equally among hosts, and each host's among its flows. The zero value is empty.
 type fairQueue struct {
-	hosts     roundRobin[roundRobin[flowQueue]]
-	size      int  // the sum of the packets' WireSize
-	isLimited bool // by rate control
+	hosts        roundRobin[roundRobin[flowQueue]]
+	size         int  // the sum of the packets' WireSize
+	isLimited    bool // by rate control
+	signalsEarly bool
 }
 
 type flowQueue struct {
@@ -38,6 +39,8 @@ func (q *fairQueue) popPacket(now mesh.Time) (packet *Packet, mustDrop bool) {
 	limits := &shaperDelays
 	if q.isLimited {
 		limits = &rateLimitDelays
+	} else if q.signalsEarly {
+		limits = &earlyDelays
 	}
 	// The window of a transfer bounds its queue.
 	isSignal := packet.Transfer == nil && flow.queue.codel.shouldSignal(now, delay, limits, flow.size)

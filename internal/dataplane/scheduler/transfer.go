@@ -21,7 +21,7 @@ type TransferHop struct {
 
 // EnqueueTransfer queues a copy of a datagram of a long message below critical packets, unless the caller may send it at once.
 func (s *Scheduler) EnqueueTransfer(now mesh.Time, datagram *mesh.Datagram, wireSize int) (isQueued bool) {
-	if s.criticalTime == 0 || now.Sub(s.criticalTime) >= shapingDuration {
+	if !s.HasCriticalPackets(now) {
 		return false
 	}
 	label := Label{

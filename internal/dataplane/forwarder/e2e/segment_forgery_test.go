@@ -79,7 +79,7 @@ func TestForgedReplyDoesNotReachTheConnectionOfAnotherSegment(t *testing.T) {
 
 func TestDHCPServerGetsNoRelayedRequestForAnotherSegment(t *testing.T) {
 	t.Parallel()
-	const dhcpPort, relayAddressOffset, messageSize, cardsAddress = 67, 24, 300, "10.77.0.1"
+	const dhcpPort, relayAddressOffset, messageSize, cardsAddress = 67, 24, 300, "10.0.106.1"
 	m := newSegmentMesh(t, nil)
 	m.client.gateway.runScript("ip address add %s/24 dev cards", cardsAddress)
 	m.startDaemons()
