@@ -30,7 +30,7 @@ Spreading the first flows gained nothing, and single-threaded hubs would have le
 
 ## Result
 
-On two cores of its own, beside a machine under heavy load, the demo passed ten times of ten with this change, with at most 157 late packets in a run. It passed four of four at `ebc0213b`.
+On two cores of its own, beside a machine under heavy load, the demo passed ten times of ten with this change, with at most 157 late packets in a run. It passed four of four at `ebc0213b`, four of four at `5ea2e738` and six of six at `281d9166`, with at most 22 late packets in those ten.
 A branch takes 1.1% to 1.2% of a core there, without a data plane.
 
 ## What remains
