@@ -157,6 +157,9 @@ At 100 gateways the slopes of a healthy second are noise, and the bound shrinks 
 
 Two smaller faults showed on the way. A group that moves to its standby counts twice for a tick, which the ramp took for room. And a request that crossed the hub's notice took a window for flows that already had copies (`763731e3`).
 
+Repair reserved its load as copies do, which named the lossy uplink as an alternative and gave it most of the window for the flows that were leaving it (`09142232`). Without that, the first 12 s of `herd`
+at scale 0.03 had 1.43%, 1.39% and 1.92% of avoidable time, against 1.88%, 1.32% and 2.31% (seeds 2, 4 and 6).
+
 **New flows.** Where capacity is short, most avoidable time came seconds after the failover: both queues had grown alike, so new flows took the lower cost, and overflowed the small trunk. The report now adds
 what 4% more load would cause (`86a3e388`). At scale 0.03 with `--hub-load 3000`, in the 13 s after the fault:
 
@@ -168,16 +171,16 @@ what 4% more load would cause (`86a3e388`). At scale 0.03 with `--hub-load 3000`
 On whole runs of `main-job` at that scale it gained on seeds 2 and 4, and lost on seed 6, whose demand exceeds the capacity (0.51% to 1.29%).
 Withdrawing copies from a growing queue was not built: the flows follow their copies within 100 to 200 ms, before the queue shows.
 
-**Results** on reporting seeds, simulated, one run each, without a violation. They include the other changes to routing up to `86a3e388`; seed 101 at full size lacks that commit itself.
+**Results** on reporting seeds, simulated, one run each, without a violation. They include the other changes to routing up to `86a3e388`; at full size, seed 101 lacks that commit itself, and seed 105 is of `ba0c5997`.
 
 | | `ea1317e` | Before | After | Target |
 |---|--:|--:|--:|--:|
-| `main-job`, 3,000 gateways, seeds 101 and 103: the busiest trunk's recovery, p50 | 1,402 to 1,416 | 256 | 54, 54 | 150 |
-| Its p99 | 2,114 to 2,120 | 640 to 769 | 476, 421 | 600 |
-| Its p99 for priorities 2 and 3 | | 308 to 404 | 130, 133 | 300 |
-| Overload, ms | 460 to 700 | 0 to 190 | 0, 0 | 500 |
-| Avoidable time of all flows, % | 0.71 | 0.122 to 0.135 | 0.071, 0.071 | 0.12 |
-| Of [critical flows](site-change.md) | 0.06 | 0.043 | **0.037, 0.039** | 0.02 |
+| `main-job`, 3,000 gateways, seeds 101, 103 and 105: the busiest trunk's recovery, p50 | 1,402 to 1,416 | 256 | 54, 54, 53 | 150 |
+| Its p99 | 2,114 to 2,120 | 640 to 769 | 476, 421, 473 | 600 |
+| Its p99 for priorities 2 and 3 | | 308 to 404 | 130, 133, 243 | 300 |
+| Overload, ms | 460 to 700 | 0 to 190 | 0, 0, 150 | 500 |
+| Avoidable time of all flows, % | 0.71 | 0.122 to 0.135 | 0.071, 0.071, 0.081 | 0.12 |
+| Of [critical flows](site-change.md) | 0.06 | 0.043 | **0.037, 0.039, 0.039** | 0.02 |
 | Scale 0.03, `--hub-load 3000`, seeds 101, 103 and 105: all flows | 1.54, 0.95, 2.71 | 0.99, 0.14, 1.14 | 0.11, 0.11, 1.22 | Half of `ea1317e` |
 | Critical flows | 0.086, 0.052, 0.065 | 0.096, 0.039, 0.078 | 0.037, 0.042, 0.042 | No more |
 | `herd`, likewise: overload, s | 35 on seed 101 | 45, 9, 28 | 24, 3, 15 | No more |
