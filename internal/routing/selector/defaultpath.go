@@ -47,6 +47,18 @@ func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
 	return ComputeDefaultRank(flowPolicy, path)
 }
 
+// extendForRecoveries returns deadline, or the later time by which the tested paths other
+// than best that recovered before it have had a second round trip, which confirms their recovery.
+func extendForRecoveries(deadline mesh.Time, tested []*PathState, best *PathState) mesh.Time {
+	extended := deadline
+	for _, path := range tested {
+		if path != best && path.Liveness == LivenessUp && path.RecoveryTime != 0 && path.RecoveryTime <= deadline {
+			extended = max(extended, path.RecoveryTime.Add(min(path.Timeout, searchTimeout)))
+		}
+	}
+	return extended
+}
+
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
 // arrived (P4): it takes the first path in default order that its test shows alive.
 func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, request *Request) *Plan {
@@ -106,13 +118,7 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 	if mayBeSlow {
 		deadline = max(deadline, slowPathDeadline)
 	}
-	// A preferred tunnel that has answered in time may need a second round trip to confirm its recovery.
-	lastRecoveryTime := deadline
-	for _, preferred := range plan.Tests {
-		if preferred != best && preferred.Liveness == LivenessUp && preferred.RecoveryTime != 0 && preferred.RecoveryTime <= lastRecoveryTime {
-			deadline = max(deadline, preferred.RecoveryTime.Add(min(preferred.Timeout, searchTimeout)))
-		}
-	}
+	deadline = extendForRecoveries(deadline, plan.Tests, best)
 	// A flow without a ready path is refused after its timeout, and a very slow path is ready only briefly.
 	isLastChance := request.Age > maxSlowPathWait && now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge-expiryMargin
 	if isWaiting && !request.IsOverdue && !isLastChance && now < deadline {
