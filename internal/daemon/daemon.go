@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -126,15 +125,11 @@ func (d *daemon) run(ctx context.Context, options Options) error {
 	if d.inherited.err != nil {
 		d.logger.Warn("the handover is incomplete", "error", d.inherited.err)
 	}
-	var heapTuning sync.WaitGroup
 	if options.OwnsProcess {
-		heapTuning.Go(d.tuneHeap)
-	}
-	if !d.inherited.hasGuard { // Otherwise packets wait, which matters more than huge pages for the genesis file's version.
-		heapTuning.Wait()
+		d.tuneHeap()
 	}
 	for _, start := range []func() error{
-		func() error { defer heapTuning.Wait(); return d.loadIdentity() }, d.openStorage, d.findLegacyFiles, d.openGroupMemory,
+		d.loadIdentity, d.openStorage, d.findLegacyFiles, d.openGroupMemory,
 		d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
 		func() error { return d.followSettings(options.ReloadSignals) },
 		d.bindUplinks, d.manageServices, d.importRoutes, d.exportRoutes, d.monitorReadiness, d.startServers,
