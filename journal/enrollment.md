@@ -30,6 +30,8 @@ The hubs' uplinks state 1 Gbit/s, clients lose 2% of what they receive, and the 
 | Up to 64 in an edit, snapshots not compressed | 26 / 42 / 49 | 53 | 86 | 1 |
 | **Kept:** also compressed | 11–12 / 22–23 / 26–27 | 50–52 | 81 | 4 |
 
+With path groups (01d8db79), on five cores of a virtual Intel Xeon, one run took 11 / 21 / 25 s and 50 versions.
+
 An edit costs time in proportion to the inventory, at the leader and then at every running gateway, so combining them matters more in a real rollout than here.
 A refused edit is halved until its cause is alone. The hub's own checks make that rare.
 

@@ -47,4 +47,4 @@ Neither covers a crash or a hang, or the next boot. So the package also copies t
 
 - `systemctl restart` adds about 55 ms between the two processes, in which systemd ends one and builds the sandbox of the other. Only a process that outlives the unit's stop could hide that, and systemd kills it.
 - Two overlapping processes would hide the first 25 ms of the table. They need another process ID, and a second owner of the data directory.
-- A hub's pause was not measured. It also indexes its connections, and derives the ciphers of 3,000 sessions.
+- A hub's pause was not measured as a whole. Indexing two million connections alone takes 255 to 385 ms on four cores, and it also derives the ciphers of 3,000 sessions.

@@ -13,6 +13,17 @@ The alternatives below were rejected by argument.
 | Frequent transactions | Beyond 32 records, flows that differ only in the client's port share one | A denser record for each flow, which only moves the limit. Summaries for all, which would drop the port of each call |
 | Hosts on the history page | No | Its listener has no authentication |
 
+`go test ./internal/dataplane/conntrack -run - -bench 'Hub$' -benchtime 1x -cpu 4`, two million connections on a busy virtual Intel Xeon, three alternating runs, without the scan:
+
+| | Before | With the counters |
+|---|---|---|
+| Bytes for each flow, with its share of the groups | 186 | 213 |
+| Replies a second, millions | 2.36 to 2.57 | 2.69 to 2.86 |
+| New flows a second, millions | 0.66 to 0.84 | 0.72 to 0.84 |
+| Expiries a second, millions | 2.2 to 2.7 | 2.0 to 2.1 |
+
+So no cost to a packet shows. The gain in replies was not traced.
+
 The kernel offloads segmentation, so one frame can stand for 45 packets. The counters add their number and their headers, and `TestIPFIXAndHistoryCountAHostsTraffic` checks both with nfdump 1.7.1.
 `TestFrequentPaymentsDoNotOverflow` records 20 payments a second from 20 tills, at both ends. The limit is now the number of pairs of client and server in a minute, whatever their rate.
 
