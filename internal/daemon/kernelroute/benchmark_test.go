@@ -25,13 +25,13 @@ func BenchmarkPrefixEdit(b *testing.B) {
 		b.Fatal(err)
 	}
 	declared := declareAddressSpace(b, genesis)
-	for name, active := range map[string]*config.Config{
+	for name, initial := range map[string]*config.Config{
 		"branch": declared, "no address space": genesis,
 		"hub with a default route": setPrefixes(b, declared, "site-6", "10.0.6.0/24,0.0.0.0/0"),
 		"hub with a summary":       setPrefixes(b, declared, "site-6", "10.0.0.0/8"),
 	} {
 		b.Run(name, func(b *testing.B) {
-			options, startTime := createHost(b), time.Now()
+			active, options, startTime := initial, createHost(b), time.Now()
 			installer := newTestInstaller(b, options, active)
 			installer.GuardVersion(active)
 			installationTime := time.Since(startTime)

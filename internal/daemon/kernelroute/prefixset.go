@@ -28,13 +28,13 @@ func newPrefixSet(lists ...[]netip.Prefix) (set prefixSet) {
 	for _, list := range lists {
 		start := 0
 		for index, prefix := range list {
-			if hasLength[max(prefix.Bits(), 0)] = true; index+1 == len(list) || prefix.Compare(list[index+1]) > 0 {
+			if hasLength[max(prefix.Bits(), 0)] = true; index+1 == len(list) || compareMasked(prefix, list[index+1]) > 0 {
 				set.runs, start = append(set.runs, list[start:index+1]), index+1
 			}
 		}
 	}
 	if len(set.runs) > maxRunCount {
-		set.runs = [][]netip.Prefix{config.SortPrefixes(slices.Concat(lists...))}
+		set.runs = [][]netip.Prefix{slices.SortedFunc(slices.Values(slices.Concat(lists...)), compareMasked)}
 	}
 	for length, isPresent := range slices.Backward(hasLength[:]) {
 		if isPresent {
@@ -44,9 +44,17 @@ func newPrefixSet(lists ...[]netip.Prefix) (set prefixSet) {
 	return set
 }
 
+// compareMasked is netip.Prefix.Compare without masking its arguments again, which takes most of that one's time.
+func compareMasked(a, b netip.Prefix) int {
+	if order := a.Addr().Compare(b.Addr()); order != 0 {
+		return order
+	}
+	return a.Bits() - b.Bits()
+}
+
 func (s prefixSet) hasMember(prefix netip.Prefix) bool {
 	for _, run := range s.runs {
-		if _, isFound := slices.BinarySearchFunc(run, prefix, netip.Prefix.Compare); isFound {
+		if _, isFound := slices.BinarySearchFunc(run, prefix, compareMasked); isFound {
 			return true
 		}
 	}
