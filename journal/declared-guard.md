@@ -63,7 +63,8 @@ Such a hub guards every remote prefix, and a pass hashed all 100,000 a dozen tim
 | Change, each added to the last | An edit (ms) |
 |---|--:|
 | Sets are sorted lists, and only the routes of the prefixes that differ are built | 166 |
-| No list is copied or sorted only to be searched, and one scan finds the prefixes outside the address space | 90 |
+| No list is copied or sorted only to be searched, and one scan finds the prefixes outside the address space | 90 to 114 |
+| Prefixes are compared without masking them again (`e48b8b5b`) | 74 to 78 |
 
 Taking the ordinary prefixes out of the guard's logic would be faster still, but every rule of the guard would need an argument that they cannot affect it. These changes keep its results.
 

@@ -65,8 +65,11 @@ The filter could check the relay's address, but not the options that select a su
 
 ## Measurements
 
-[Performance](../docs/performance.md#segments-and-breakout) has the figures. The target was 5% with 128 segments. The medians of one series were within it, and those of two others were not (up to 14% more CPU time for small packets); the machine's noise is larger than either.
-The default segment costs as much as the last, so the likely cost is the filter's four further hooks, in both copies of the table, and not the rules. That was not profiled.
+[Performance](../docs/performance.md#segments-and-breakout) has the figures. The target was 5% with 128 segments: a stream meets it, and small packets, at 6% to 12%, do not.
+Runs of 2 s were too noisy to tell, and the machine has no cycle counters, so the benchmark now pairs samples of 50 ms. In a profile, netfilter's share of the gateways' time doubled, from 2.3% to 4.5%.
+
+A packet passes five further hooks, four of them because the filter has two copies. Fixed-size maps, and comparing the default segment's interfaces before a lookup, halved what it adds to the sender's call, from about 850 ns to 450.
+What remains is the hooks themselves. The locked copy cannot omit them: it exists for the case that the other one is flushed, and isolation then needs its marks and its untracked packets.
 
 `BenchmarkSegmentEdit`, with 128 segments and 3,000 sites, one run: 29 ms for a prefix, 76 ms for a pass that reads the kernel, and 410 ms for an edit that replaces the filter.
 
