@@ -29,6 +29,7 @@ func (s *Shard) detectStall(now mesh.Time) {
 	s.probes.HandleLateWakeup(now, now.Sub(s.clock.nextTickTime))
 	if duration := s.clock.recordRun(now); duration > 0 {
 		s.probes.HandleStall(now, duration)
+		s.standbys.HandleStall(now)
 		s.reportStall(now, duration, StallCauseLateWakeup)
 	}
 }

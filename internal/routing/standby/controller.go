@@ -227,11 +227,22 @@ func (c *Controller) reviewEpisodes(now mesh.Time, episodes []*episode) {
 		}
 	}
 	for _, e := range episodes {
-		if c.listUsableStandbys(now, e) != e.applied {
-			c.applyChoice(now, e)
-		}
+		c.updateStandbys(now, e)
 		c.sendNotice(now, e)
 		c.testPaths(now, e)
+	}
+}
+
+// HandleStall withholds the standbys whose round trip has expired during a stall, before any further flow can get one (P4).
+func (c *Controller) HandleStall(now mesh.Time) {
+	for _, e := range c.episodes {
+		c.updateStandbys(now, e)
+	}
+}
+
+func (c *Controller) updateStandbys(now mesh.Time, e *episode) {
+	if c.listUsableStandbys(now, e) != e.applied {
+		c.applyChoice(now, e)
 	}
 }
 

@@ -35,6 +35,18 @@ func TestBothEndsCopyToOneTunnelUntilThePathAnswers(t *testing.T) {
 	}
 }
 
+func TestStallWithholdsAStandbyWhoseRoundTripHasExpired(t *testing.T) {
+	f := newFixture(t, hubSite, lightRates)
+	f.isTunnelFailed[mpls][mpls] = true
+	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp))
+	if f.owner.HandleStall(f.now.Add(time.Second)); len(f.owner.standbys) == 0 {
+		t.Error("no standby after a stall of 1 s, expected the previous one")
+	}
+	if f.owner.HandleStall(f.now.Add(mesh.MaxMeasurementAge)); len(f.owner.standbys) > 0 {
+		t.Errorf("standbys %+v after a stall of %v, expected none", f.owner.standbys, mesh.MaxMeasurementAge)
+	}
+}
+
 func TestLostNoticesAreRepeated(t *testing.T) {
 	f := newFixture(t, hubSite, lightRates)
 	f.isTunnelFailed[mpls][mpls], f.dropsNotices = true, true
