@@ -72,7 +72,8 @@ func advanceTo(t *testing.T, sim *simulation, runTime time.Duration) {
 func injectPacket(sim *simulation, urgency mesh.Urgency, payload []byte) {
 	sim.arrivals[0].pushPacket(&packet{
 		readableTime: sim.now, arrivalTime: sim.now, urgency: urgency, payload: payload,
-		from: scenario.UplinkID{Site: 2}, destination: sim.plan.GetInventoryEndpoint(scenario.UplinkID{Site: 1}),
+		from: scenario.UplinkID{Site: 2}, source: sim.plan.GetInventoryEndpoint(scenario.UplinkID{Site: 2}),
+		destination: sim.plan.GetInventoryEndpoint(scenario.UplinkID{Site: 1}),
 	})
 	sim.requestVisit(1, sim.now)
 }
