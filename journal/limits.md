@@ -34,6 +34,7 @@ Simulated `peering-failure`, seed 2, with [the corrected hub load](simulated-cpu
 | 10,000 | 4 | None. The hub used 323% of a core, and its backlog peaked at 232 ms |
 | 20,000 | 4 | 10,118 of availability in the cold start, 159 of P6, 6 of dwell time, 2 of failover. The final backlog was 16 ms |
 
+With 9,996 gateways and 8 cores it has none either (`44684a10`, seed 101). That took 41 GB; machines with 32 GB ran out of memory at the first fault.
 So the search needed no new mechanism. A hub with one core holds a restart at a load of 3,000, narrowly, and breaks P6 from about 3,300.
 
 ## Edits and routes

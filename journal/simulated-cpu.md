@@ -69,3 +69,6 @@ Whether the real run's tail had the same cause was not checked.
 With four cores and seed 2, that scenario then had no violation at a load of 10,000. At 20,000 it still breaks; see [limits](limits.md).
 The proxy now errs on the other side: for 760 gateways it gives a hub 33% of a core, and a simulation of that size 16%.
 It is useless for edits, because it multiplies the operators' requests. Suite results from before that commit are not comparable under a hub load.
+
+Two errors remain. Relayed packets count as packets between relays, so the proxy understates a storm of them. And all 7 µs of a flow event are charged to the core's thread, although a real one takes 4 and the API's goroutines the rest.
+Dividing them so cut the violations of `main-job-busy --scale 0.034 --hub-load 3000 --seed 2` from 9,422 to 232, the earliest in the cold start. That change was not merged, because it shifts every seed of the regression tests.

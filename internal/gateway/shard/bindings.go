@@ -9,7 +9,7 @@ import (
 )
 
 // The routine updates of path groups grow with the rate of new flows, and are the first to saturate a hub's core. They wait in
-// a mailbox of their own, so that such an overload delays only them, and no move, no failover of the hub's flows and no edit.
+// a mailbox of their own, so that such an overload delays a move, a failover of the hub's flows or an edit by one batch at most.
 
 // maxBindingBatchSize routine updates take about 50 ms. A smaller batch would limit their rate, because the core pauses between wake-ups.
 const maxBindingBatchSize = maxCoreBatchSize

@@ -48,7 +48,7 @@ func checkPromises(t *testing.T, s *scenario.Scenario) {
 func TestShortenedBuiltinScenariosKeepThePromises(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, name := range scenario.ListBuiltinNames() {
-		if name == scenario.RandomName {
+		if name == scenario.RandomName || name == scenario.RandomClustersName { // They are generated, and have tests of their own.
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
