@@ -40,3 +40,15 @@ The changes against false limits had cost `bufferbloat` a third more critical ti
   They cost `heavy-trunk-loss` seed 4 a sixth more, so they were reverted.
 - **Foreign load of 90%** hides every cut, as in seed 18.
 - **A limit outlasts its cause by 3 to 7 s,** because it rises slowly at first, and flows that join the path meanwhile share it. That is the rest of `herd` seed 4.
+
+## The suite afterwards
+
+At `5999bfdb`, with [repair](repair.md) and the other changes to routing, the short suite scores 0.51 of its baseline for all flows and 0.53 for critical ones, and 0.50 and 0.48 without hub load. No run had a violation.
+`herd` has 0.56 and 0.72 of its baseline's avoidable time, and `bufferbloat` 0.75 and 0.78. On eight reporting seeds, `elastic_goodput_ratio` is 0.80 in `excess-demand` and 0.96 in `bufferbloat`.
+
+Some families are still above their baselines, on three seeds each. These were not traced.
+
+| | With hub load | Without |
+|---|---|---|
+| All flows | None | `excess-demand` 1.08, `dark-datacenter` 1.05 |
+| Critical flows | `herd` 1.59, `one-way-failure` 1.27, `bursty-trunk-loss` 1.24, `bufferbloat` 1.15 | `excess-demand` 1.42, `bursty-trunk-loss` 1.29, `one-way-failure` 1.21, `bufferbloat` 1.19, `bursty-line-loss` 1.04 |
