@@ -16,8 +16,8 @@ import (
 // its files one by one, so with 128 segments it took 10 s to end. Therefore the interface of a segment outlasts the process, and has
 // only one queue, which is also its output, until it is busy.
 
-// A device is busy once it has had busyCallCount reads and writes within busyInterval, which take about a tenth of a core.
-const busyCallCount, busyInterval = 2048, 100 * time.Millisecond
+// A device is busy once it has had busyCallCount reads and writes within busyInterval, which with offloaded frames take half a core.
+const busyCallCount, busyInterval = 512, 200 * time.Millisecond
 
 // deviceGrowth is safe for concurrent use.
 type deviceGrowth struct {

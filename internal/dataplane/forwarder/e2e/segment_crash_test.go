@@ -17,8 +17,10 @@ func TestSegmentsDevicesOutlastOnlyACrashAndOnlyWhileNeeded(t *testing.T) {
 	client := m.findHost("cards", clientSite)
 	connection := client.waitForName(serverIPv4, privatePort, 0, "cards@3 10.0.6.2")
 	if runtime.NumCPU() > 1 {
-		client.startScript("exec ping -q -f -l 100 -w 60 %s", serverIPv4)
-		waitUntil(t, "the further queues of the busy segment alone", func() bool { return strings.Count(listDevices(), "numqueues 2") == 1 })
+		waitUntil(t, "the further queues of the busy segment alone", func() bool {
+			client.sendDatagrams(serverIPv4, 64, 2000, 100_000)()
+			return strings.Count(listDevices(), "numqueues 2") == 1
+		})
 	}
 	if !isEchoed(connection, "grown", 1<<20, transferTimeout) {
 		t.Error("a connection has not outlasted the new queues")
