@@ -92,6 +92,8 @@ The two runs of over 250 ms were not traced.
 
 `settings check` catches a binary that cannot run at all. One that returns an error or panics during its start executes its predecessor, whose file it has inherited as a descriptor.
 Neither covers a crash or a hang, or the next boot. So the package also copies the running binary first, waits for the new one's status text in systemd, and otherwise puts the copy in its place.
+The script first took a file in the runtime directory as the sign of a gateway that can restart in place. In one trial under systemd that went from 0.3 to this release and back twice, that file outlasted
+the downgrade, so the second upgrade signalled 0.3, timed out and was undone. The status text, which ends with its process, is now the sign. No test repeats that trial.
 
 ## What remains
 
