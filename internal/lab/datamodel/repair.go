@@ -82,9 +82,23 @@ func (p *Plane) rebindRepair(now time.Duration, id history.FlowID, next *flowEnd
 	p.repairChangeTime = max(p.repairChangeTime, now)
 	change := history.RepairChange{Time: p.repairChangeTime, FlowID: id, Method: next.repair.method, RetryInterval: next.repair.retryInterval}
 	if !change.Method.IsZero() {
-		change.Path = next.path
+		change.Path, change.OtherPacketRate = next.path, math.Floor(p.streams.Get(next.path).getOtherPacketRate(next))
 	}
 	p.options.OnRepairChange(change)
+}
+
+// getOtherPacketRate returns the packets per second of the other flows that share the repair stream of flow. s is its path's default class.
+func (s *stream) getOtherPacketRate(flow *flowEnd) float64 {
+	if scenario.IsExpedited(flow.Pattern.DSCP) && s.expedited != nil {
+		s = s.expedited
+	}
+	rate := -traffic.GetPacketRate(flow.Rate, flow.Elastic)
+	for _, class := range s.outbound.classes {
+		if (class.priority <= policy.LowestCriticalPriority) == (flow.Priority <= policy.LowestCriticalPriority) {
+			rate += float64(class.inelasticRate+class.elasticRate) / demandRateScale
+		}
+	}
+	return max(rate, 0)
 }
 
 // endRepairs ends all plans, because the gateway's process has stopped.
@@ -123,6 +137,7 @@ func (p *Plane) updateRepairLoad(s *stream) {
 				}
 				repaired.Method, repaired.RetryInterval = flow.repair.method, flow.repair.retryInterval
 				repaired.PacketInterval = traffic.GetSteadyInterval(flow.Rate, flow.Elastic, flow.Pattern)
+				repaired.OtherPacketRate = s.getOtherPacketRate(&flow)
 				repaired.PacketSize = traffic.GetPacketSize(flow.Rate, flow.Elastic)
 				load += units.Rate(rate * repaired.Evaluate(quality).Overhead)
 			}

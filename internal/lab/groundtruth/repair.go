@@ -12,10 +12,11 @@ import (
 // RepairPeriod is a time in which one end of a flow repaired the loss of its packets by one method.
 type RepairPeriod struct {
 	history.Interval
-	Path          mesh.Path // as the flow's source sees it
-	IsReturn      bool      // the far end sent the packets
-	Method        mesh.RepairMethod
-	RetryInterval time.Duration
+	Path            mesh.Path // as the flow's source sees it
+	IsReturn        bool      // the far end sent the packets
+	Method          mesh.RepairMethod
+	RetryInterval   time.Duration
+	OtherPacketRate float64
 }
 
 func buildRepairPeriods(h *history.History) map[history.FlowID][]RepairPeriod {
@@ -33,6 +34,7 @@ func buildRepairPeriods(h *history.History) map[history.FlowID][]RepairPeriod {
 			period := RepairPeriod{
 				Interval: history.Interval{Start: change.Time, End: scenario.Forever},
 				Path:     change.Path, IsReturn: site != id.Source, Method: change.Method, RetryInterval: change.RetryInterval,
+				OtherPacketRate: change.OtherPacketRate,
 			}
 			if period.IsReturn {
 				period.Path = change.Path.Reverse(site)

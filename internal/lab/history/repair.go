@@ -17,6 +17,8 @@ type RepairChange struct {
 	Method mesh.RepairMethod `json:"method,omitzero"`
 	// RetryInterval is the time between two requests for one packet.
 	RetryInterval time.Duration `json:"retry_interval_ns,omitempty"`
+	// OtherPacketRate is that of the other flows that then shared the flow's stream, per second.
+	OtherPacketRate float64 `json:"other_packet_rate,omitempty"`
 }
 
 // RecordRepairChange records a change of the repair of a flow that starts or ends at the site.

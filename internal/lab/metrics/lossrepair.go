@@ -74,7 +74,8 @@ func (a *analysis) describeRepair(flow *evaluatedFlow, period groundtruth.Repair
 	}
 	return underlay.RepairedFlow{
 		Method: period.Method, RetryInterval: period.RetryInterval, Bursts: bursts, ReverseBursts: reverseBursts,
-		PacketInterval: traffic.GetSteadyInterval(flow.Rate, flow.Elastic, flow.pattern), PacketSize: traffic.GetPacketSize(flow.Rate, flow.Elastic),
+		OtherPacketRate: period.OtherPacketRate,
+		PacketInterval:  traffic.GetSteadyInterval(flow.Rate, flow.Elastic, flow.pattern), PacketSize: traffic.GetPacketSize(flow.Rate, flow.Elastic),
 		LatencyLimit: flowPolicy.SLA.Latency, HasJitterLimit: flowPolicy.SLA.Jitter != policy.NoDurationLimit,
 	}
 }

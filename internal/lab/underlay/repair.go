@@ -25,13 +25,15 @@ func (n *Network) MeasureBursts(source mesh.SiteID, path mesh.Path) (bursts Burs
 
 // RepairedFlow is one direction of a flow whose loss is repaired on its own path.
 //
-// The model counts no help from the path's other flows: their packets reveal no gap and share no parity packet, but they do fill each group.
+// The model counts no help from the path's other flows against loss: their packets reveal no gap and share no parity packet, but they do fill each group.
 type RepairedFlow struct {
 	Method        mesh.RepairMethod
 	RetryInterval time.Duration
 	// PacketInterval is the time between the packets of a flow that never pauses, and otherwise 0. PacketSize is in bytes.
 	PacketInterval time.Duration
 	PacketSize     int
+	// OtherPacketRate is that of the other flows of its stream, per second. Their packets take the place of markers.
+	OtherPacketRate float64
 	// Bursts are those of the flow's direction, and ReverseBursts those that its requests meet.
 	Bursts, ReverseBursts Bursts
 	// LatencyLimit is the round trip beyond which a repaired packet counts as lost.
@@ -104,7 +106,12 @@ func (f *RepairedFlow) getMarkerOverhead() float64 {
 	if f.PacketInterval != 0 {
 		markerCount = min(float64(f.PacketInterval/f.Method.MaxWait), markerCount)
 	}
-	return markerCount * markerSize / float64(f.PacketSize)
+	// A marker is sent only if no other packet has followed. Those arrive at random.
+	silentShare, sentCount := math.Exp(-f.OtherPacketRate*f.Method.MaxWait.Seconds()), 0.0
+	for index := 1.0; index <= markerCount; index++ {
+		sentCount += math.Pow(silentShare, index)
+	}
+	return sentCount * markerSize / float64(f.PacketSize)
 }
 
 // exchange describes the retransmission of one lost packet.
