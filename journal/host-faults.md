@@ -65,7 +65,7 @@ That run, 3,000 processes on 70 machines with 8 cores at `02b7d828`, had 149,643
 | Finding | Change |
 |---|---|
 | After its trunk failed, a step of `dc-midwest`'s modelled data plane took up to 1.1 s, and held the lock that its flow events need. They were recorded up to 7 s late. How much of that was the gateway's is unknown, and a late record is no disturbance | `44399388` queues changes of the plane, so that only the step is late |
-| A host of 50 branches was 43% idle, while its gateways waited in run queues. The lab had confined them to 4 CPUs, and kept 3 for shards that used a third of one | The branches of such a host use all CPUs |
+| A host of 50 branches was 43% idle, while its gateways waited in run queues. The lab had confined them to 4 CPUs, and kept 3 for shards that used a third of one | **Failed, and reverted:** `a124dc1a` let the branches of such a host use all CPUs. In the next run the emulators were late from the fifth second, with 8.7 million disturbances instead of 0.42 million, and it got no verdict. That run also had other changes, so the cause is likely but not isolated |
 | Beside `dc-midwest` the lab took 1.0 core on average: 30% of it in the shards, mostly the kernel's loopback, 25% for data packets and counters, 17% for flow events | Counters are encoded outside the lock and allocated together, and a control packet takes the plane's lock only after a fault of one of its ends. Not measured alone |
 
 Before that trunk failed, the hub's records were under 1 s late and its steps under 0.16 s. So the violations of P6 from 20 s on, of over 2 s, are not the lab's.

@@ -19,8 +19,6 @@ const (
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
 	maxBurstSitesPerCore = 2
-	// On one of many hosts with up to maxSharingSitesPerCore, the shards leave their CPUs mostly idle. So the branches use those too.
-	maxSharingSitesPerCore = 12
 	// smallClusterSize gateways have few enough peers to start at once on any machine.
 	smallClusterSize = 40
 
@@ -104,9 +102,7 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	case hub != nil && len(cpus) >= hub.CoreCount+2:
 		c.cpus = newHubLayout(cpus, hub.CoreCount, sharding.ShardCount)
 	case c.isOversubscribed():
-		if c.cpus = newCPULayout(cpus, sharding.ShardCount); c.group.HostCount() > 1 && len(c.sites) <= maxSharingSitesPerCore*coreCount {
-			c.cpus.branches = cpus
-		}
+		c.cpus = newCPULayout(cpus, sharding.ShardCount)
 	default:
 		return sharding, nil
 	}
