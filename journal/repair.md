@@ -39,6 +39,11 @@ A branch's control traffic rose from 70 to 74 kbit/s, and the copies on metered 
 
 `main-job` at 3,000 gateways, seed 101, same commit, one run: no violation, 0.091% of avoidable time and 0.036% for critical flows, 18.5% of copies, and 167 kbit/s at a branch. It has no loss fault, so it shows only that repair does no harm.
 
+**Many thin flows** are the worst case. In a 15 s cut of `main-job-busy` with 100 gateways, repair first raised the avoidable time from 0.37% to 6.5%, because the surviving trunk stayed full.
+The load was markers, which the lab charged to each flow, although the forwarder sends them once for a stream and none while packets follow. With that corrected (4b1a515c, after all other figures here),
+seeds 2, 4 and 6 have 0.30%, 0.25% and 1.08%, against 0.37%, 0.86% and 0.16% without repair. A real cost remains: copies and repair are 20% to 21% of the bytes against 16% to 17%, and a branch has 10 to 16 kbit/s more
+control traffic. With many paths on an uplink, one of them nearly always has a loss that makes all suspect. Demanding two lost packets for that changed neither figure.
+
 **Without a fault** (`veltora --scale 0.03`, seed 2), the lines' ordinary loss keeps 12% of the bytes under a grant. That costs 2 kbit/s at a branch and 0.25% of the bytes.
 A path without a grant costs nothing measurable: one TCP stream through the forwarder had 2.72 to 3.19 Gbit/s before e355c12f, and 2.81 to 3.02 at 737fc0a2, in three alternating runs each.
 With a grant, a full packet costs both ends together about 1.5 µs more, or 2.5 µs with parity (`BenchmarkStream`, on a busy machine).
