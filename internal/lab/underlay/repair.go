@@ -25,7 +25,7 @@ func (n *Network) MeasureBursts(source mesh.SiteID, path mesh.Path) (bursts Burs
 
 // RepairedFlow is one direction of a flow whose loss is repaired on its own path.
 //
-// The model counts no help from the path's other flows against loss: their packets reveal no gap and share no parity packet, but they do fill each group.
+// The path's other flows are no help against loss: their packets reveal no gap and share no parity packet, but they do fill each group.
 type RepairedFlow struct {
 	Method        mesh.RepairMethod
 	RetryInterval time.Duration
