@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // otherMember is the further gateway of the hub's site in newClusterMesh. Site 2 is another site of their service.
@@ -34,6 +35,27 @@ func TestConnectionFollowsTheMemberThatTheRouterChose(t *testing.T) {
 	if local, remote := m.client.findRoute(serviceTuple), member.findRoute(serviceTuple.Reverse()); local.Label != remote.Label || local.IsOwned {
 		t.Errorf("the client follows %+v and the member %+v, expected the member's group at both ends", local, remote)
 	}
+}
+
+// The router hashes the replies anew twice in 10 s, and no path fails.
+func TestConnectionIsExpectedToFollowTheRouterWithinItsDwellTime(t *testing.T) {
+	m, member := newClusterMesh(t)
+	const thirdMember = otherMember + 1
+	m.applyEdit(fmt.Sprintf("create site site-7 gateway_of=site-1 public_key=%v uplinks.mpls.capacity=100Mbit", configtest.SiteKey(thirdMember).Public()))
+	m.client.openConnection(m.hub, serviceTuple)
+	site, changeCount := m.client.findRoute(serviceTuple).Site(), 0
+	for _, replying := range []*testSite{member, m.addSite(thirdMember)} {
+		m.advanceTime(5 * time.Second)
+		replying.transferPackets(m.client, newPacket(serviceTuple.Reverse(), ippacket.FlagACK))
+		if next := m.client.findRoute(serviceTuple).Site(); next != site {
+			site, changeCount = next, changeCount+1
+		}
+	}
+	var violation error
+	if changeCount > 1 {
+		violation = fmt.Errorf("the connection changed its member %d times in 10 s, expected at most once", changeCount)
+	}
+	knownbug.ExpectFailure(t, 951, violation)
 }
 
 func TestConnectionWhoseGroupHasMovedIsNotPulledBack(t *testing.T) {

@@ -36,7 +36,16 @@ func TestRoutes(t *testing.T) {
 	flapping := []string{
 		announceRoute, "{at: 20s, for: 7s, action: withdraw, sites: {name: dc-west}, prefixes: [100.64.0.0/24], flap: {down: 1s, up: 1s}}",
 	}
+	// The sites that selector matches have only their uplinks behind a NAT, and no relay can open those.
+	announceBehindNAT := func(selector string) []string {
+		return []string{
+			"{at: 1s, action: announce, sites: {name: west-1}, prefixes: [100.64.0.0/24]}", "{action: kill, sites: {role: relay}}",
+			"{action: fail, uplinks: {carrier: mpls, " + selector + "}}", "{action: fail, uplinks: {carrier: isp, " + selector + "}}",
+		}
+	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.Routes }, map[string]promiseCase{
+		"idle tunnel with one NAT":      {announceBehindNAT("name: west-1"), recordRoute(), "connected for over 15s"},
+		"idle tunnel with two NATs":     {announceBehindNAT("profile: branch"), recordRoute(), ""},
 		"timely changes":                {events, recordRoute(0.9, 20.9), ""},
 		"late announcement":             {events, recordRoute(1.1, 20.9), "lacks 100.64.0.0/24 of dc-west, which changed at 10s"},
 		"late withdrawal":               {events, recordRoute(0.9, 21.1), "connected for over 1s"},
