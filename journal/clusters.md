@@ -74,6 +74,11 @@ Nearly all of the slowest were within their dwell time, and so waited for the ve
 - `random-clusters` found that a member standby was chosen anew in each episode, and could lead to the silent member itself.
 - It also found that a rebooted peer placed a flow at another site while only the flow's member was silent. The flow now stays at that cluster. With silent members in two clusters nothing tells which has it, which is bug 950.
 
+## Two breaches of the dwell time
+
+- A connection follows the router's replies whenever they change their member (bug 951). Not following them would break P6 instead. Keeping both needs the members to pass replies to each other over the LAN, which is not built.
+- A standby at another member has its own timer (bug 952). With one timer, a flow whose member has stalled would for 30 s get either duplicates or no standby when one of that member's uplinks fails.
+
 ## The pair
 
 `HasSeparateHosts`, `NeedsFastFailover`, two of the four health states of a service's site and a flag in each connection are gone. A connection now leaves an unhealthy site only for another member.

@@ -41,7 +41,8 @@ func TestConnectionFollowsTheMemberThatTheRouterChose(t *testing.T) {
 func TestConnectionIsExpectedToFollowTheRouterWithinItsDwellTime(t *testing.T) {
 	m, member := newClusterMesh(t)
 	const thirdMember = otherMember + 1
-	m.applyEdit(fmt.Sprintf("create site site-7 gateway_of=site-1 public_key=%v uplinks.mpls.capacity=100Mbit", configtest.SiteKey(thirdMember).Public()))
+	m.applyEdit(fmt.Sprintf("create site site-7 gateway_of=site-1 public_key=%v uplinks.mpls.capacity=100Mbit",
+		configtest.SiteKey(thirdMember).Public()))
 	m.client.openConnection(m.hub, serviceTuple)
 	site, changeCount := m.client.findRoute(serviceTuple).Site(), 0
 	for _, replying := range []*testSite{member, m.addSite(thirdMember)} {
