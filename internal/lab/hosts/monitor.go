@@ -77,7 +77,8 @@ func (g *Group) runMonitor() {
 }
 
 // isCutOffFromRoot reports whether the root has been silent for an outage, and a quarter of the neighbors without one are silent too.
-// So it holds for each of several hosts that are cut off together, and for none if only the root has stalled.
+// So it holds for each of several hosts that are cut off together, and for none if only the root has stalled, unless
+// that host has no other neighbor to tell the two apart.
 func (g *Group) isCutOffFromRoot() bool {
 	var liveCount, silentCount int
 	for _, p := range g.neighbors {

@@ -45,8 +45,11 @@ func TestBarrierContinuesWithoutLostHost(t *testing.T) {
 			lossTime := groups[0].Now()
 			waitUntil(t, "host 1 knows of the outage", func() bool { return groups[1].IsInOutage(2) })
 			runOnEach(groups[:2], func(group *Group) {
-				if _, err := group.ReduceMax("test", int64(group.Index())); err != nil {
-					t.Errorf("host %d: %v", group.Index(), err)
+				value, err := group.ReduceMax("test", int64(group.Index()))
+				// On an overloaded machine host 1 may have an outage too, and the barrier then rightly omits it.
+				hadOutage := slices.ContainsFunc(groups[0].ListOutages(), func(outage Outage) bool { return outage.Host == 1 })
+				if value != 1 && !hadOutage || err != nil {
+					t.Errorf("host %d: barrier value %d (error %v), expected 1", group.Index(), value, err)
 				}
 			})
 			outages := groups[0].ListOutages()

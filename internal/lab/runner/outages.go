@@ -27,6 +27,7 @@ type outageDriver struct {
 	inOutage map[int]bool // by host index
 	// isolationStart is the lab time since which this host has found itself cut off, or 0.
 	isolationStart time.Duration
+	ownOutageStart time.Duration // of this host's latest outage
 }
 
 // HandleOutage implements hosts.Handler.
@@ -34,6 +35,9 @@ func (c *Cluster) HandleOutage(outage hosts.Outage) {
 	d, isActive := &c.outages, outage.End == 0
 	hasChanged, wasCutOff := d.inOutage[outage.Host] != isActive, c.isCutOff(c.group.Index())
 	d.inOutage[outage.Host] = isActive
+	if outage.Host == c.group.Index() {
+		d.ownOutageStart = outage.Start
+	}
 	c.applyCutOff(outage.Host)
 	if !c.isPlaying.Load() {
 		return
@@ -60,7 +64,7 @@ func (c *Cluster) logOutage(outage hosts.Outage) {
 		FormatRunTime(outage.NoticeTime-c.origin), outage.Host, (outage.NoticeTime - outage.Start).Seconds(), c.describeHostSites(outage.Host))
 }
 
-// HandleIsolation implements hosts.Handler. The root may have heard this host throughout, so it is also a disturbance.
+// HandleIsolation implements hosts.Handler. The root may have heard this host meanwhile, so the time before an outage is a disturbance.
 func (c *Cluster) HandleIsolation(isIsolated bool) {
 	d, now := &c.outages, c.group.Now()
 	if isIsolated {
@@ -68,9 +72,13 @@ func (c *Cluster) HandleIsolation(isIsolated bool) {
 		c.applyCutOff(c.group.Index())
 		return
 	}
-	if !d.inOutage[c.group.Index()] {
+	endTime := now
+	if d.inOutage[c.group.Index()] {
+		endTime = d.ownOutageStart
+	}
+	if d.isolationStart < endTime {
 		for id := range c.sites {
-			c.disturbances.bySite.Add(history.Disturbance{Start: d.isolationStart, End: now, Kind: history.DisturbanceLoss, Site: id})
+			c.disturbances.bySite.Add(history.Disturbance{Start: d.isolationStart, End: endTime, Kind: history.DisturbanceLoss, Site: id})
 		}
 	}
 	d.isolationStart = 0
