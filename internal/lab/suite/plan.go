@@ -48,7 +48,9 @@ func (p Plan) ListAvailableNames() []string {
 		return family.ListNames()
 	}
 	// The random scenario searches for violations. It often has no critical flow to score.
-	return slices.DeleteFunc(scenario.ListBuiltinNames(), func(name string) bool { return name == scenario.RandomName || name == scenario.RandomClustersName })
+	return slices.DeleteFunc(scenario.ListBuiltinNames(), func(name string) bool {
+		return name == scenario.RandomName || name == scenario.RandomClustersName
+	})
 }
 
 // Validate checks the names and the counts of p.
