@@ -157,6 +157,9 @@ func (c *checker) findTunnelOpenTime(tunnel underlay.Tunnel, instant time.Durati
 	}
 	window := history.NewClosedInterval(instant-mesh.MaxMeasurementAge, instant)
 	sendTime, arrivalTime := c.model.FindLastDelivery(tunnel, instant)
+	if arrivalTime < instant { // A rise in delay makes sendTime later than the truth, and it may then pass the sender's restart.
+		sendTime = min(sendTime, c.model.FindLastDeliveryStart(tunnel, instant))
+	}
 	_, refreshTime := c.model.FindLastDelivery(underlay.Tunnel{From: tunnel.To, To: tunnel.From}, instant)
 	if !window.Contains(arrivalTime) || c.model.WasStopped(tunnel.From.Site, history.Interval{Start: sendTime, End: instant}) ||
 		!window.Contains(refreshTime) && c.model.WasStopped(tunnel.To.Site, window) {

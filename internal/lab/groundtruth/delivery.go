@@ -54,6 +54,17 @@ func (m *Model) FindLastDelivery(tunnel underlay.Tunnel, instant time.Duration) 
 	return sendTime, arrivalTime
 }
 
+// FindLastDeliveryStart returns the start of the last delivery period of tunnel that began by instant, or -scenario.Forever.
+// All packets of a period come from one process of the sender.
+func (m *Model) FindLastDeliveryStart(tunnel underlay.Tunnel, instant time.Duration) time.Duration {
+	for _, period := range slices.Backward(m.ListDeliveries(tunnel.From.Site, tunnel.To.Site)) {
+		if belongsToTunnel(period, tunnel) && period.Start <= instant {
+			return period.Start
+		}
+	}
+	return -scenario.Forever
+}
+
 // FindNextDelivery returns a lower bound on the arrival time of the first packet
 // that was sent into tunnel at or after instant, or scenario.Forever if none arrived.
 func (m *Model) FindNextDelivery(tunnel underlay.Tunnel, instant time.Duration) time.Duration {
