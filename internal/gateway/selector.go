@@ -40,6 +40,12 @@ func (s *lockingSelector) SelectControlPath(now mesh.Time, site mesh.SiteID, att
 	return s.shards.SelectControlPath(now, site, attempt)
 }
 
+func (s *lockingSelector) HasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy) bool {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	return s.steering.HasPermittedPath(site, flowPolicy)
+}
+
 func (s *lockingSelector) GetLastRoundTripTime(site mesh.SiteID) mesh.Time {
 	s.shards.Lock()
 	defer s.shards.Unlock()

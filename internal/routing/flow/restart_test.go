@@ -188,6 +188,20 @@ func TestPauseAfterARebootIsNoSilenceOfATuplesSite(t *testing.T) {
 	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, current.Site.ID)
 }
 
+func TestReopenedTupleLeavesASiteThatOnlyForbiddenPathsReach(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.applyEdit("update policy default transports=[private] allow_relay=false")
+	former := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
+	former.IsUplinkFailed[0], former.IsPaused = true, true
+	f.owner.Reboot(t)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(100 * time.Millisecond)
+	former.IsPaused = false
+	f.RunFor(10 * time.Second)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, 3-former.Site.ID)
+}
+
 func TestTupleKeepsItsSiteAfterALongWaitForTheReplicas(t *testing.T) {
 	t.Parallel()
 	storage := &replaceableStorage{store.NewMemory()}

@@ -158,11 +158,11 @@ func (t *Table) setHolder(now mesh.Time, flow *Flow, group *Group) bool {
 	return true
 }
 
-// updateLiveTime returns when the site of holder last had a live path, or 0 if holder is nil.
+// updateLiveTime returns when the site of holder last had a live path that its policy permits, or 0 if holder is nil.
 func (t *Table) updateLiveTime(now mesh.Time, holder *Group) mesh.Time {
 	if holder == nil {
 		return 0
-	} else if t.isSiteLive(now, holder.Site()) {
+	} else if t.options.Selector.HasPermittedPath(holder.Site(), holder.Policy) {
 		holder.liveTime = now
 	}
 	return holder.liveTime

@@ -36,6 +36,8 @@ type Selector interface {
 	PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision
 	// AddSecondPath returns a decision of PlaceFlow with the second path that the flow should have, if any.
 	AddSecondPath(now mesh.Time, decision mesh.Decision, flowPolicy *policy.Policy) mesh.Decision
+	// HasPermittedPath reports whether a path to site that flowPolicy permits is alive.
+	HasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy) bool
 	// GetLastRoundTripTime returns the start of the last round trip on any path to site, or 0.
 	GetLastRoundTripTime(site mesh.SiteID) mesh.Time
 	// AddGroup reports an owned group that may have flows.

@@ -158,6 +158,8 @@ func watchSite(now mesh.Time, group *Group, plan *Plan) {
 		if path.LastRoundTripTime > group.StartTime && path.Timeout < mesh.MaxRoundTripAge {
 			group.ReachableTime = max(group.ReachableTime, min(now, path.AnswerTime.Add(path.Timeout)))
 		}
+		// A suspicion can precede the failure by a round trip, which a packet that arrived after it shows.
+		group.ReachableTime = max(group.ReachableTime, min(path.LastArrivalTime, group.StartTime.Add(path.Timeout)))
 		if path.Liveness < LivenessDown && path.IsTesting {
 			untestedTime = max(untestedTime, path.LastTestTime)
 		}

@@ -29,7 +29,7 @@ func (s *Steering) keepPreferredSites(sites []mesh.SiteID, flowPolicy *policy.Po
 	}
 	var best config.RoutePreference
 	for _, site := range sites {
-		if preference := s.getPreference(site); preference > best && s.hasPermittedPath(site, flowPolicy) {
+		if preference := s.getPreference(site); preference > best && s.HasPermittedPath(site, flowPolicy) {
 			best = preference
 		}
 	}

@@ -45,7 +45,7 @@ func (s *Steering) listAvailableSites(now mesh.Time, destination mesh.Destinatio
 	bestState, worstState := mesh.ServiceUnroutable, mesh.ServiceAvailable
 	for _, site := range sites {
 		worstState = max(worstState, getState(site))
-		if s.hasPermittedPath(site, flowPolicy) {
+		if s.HasPermittedPath(site, flowPolicy) {
 			bestState = min(bestState, getState(site))
 		}
 	}
@@ -55,8 +55,8 @@ func (s *Steering) listAvailableSites(now mesh.Time, destination mesh.Destinatio
 	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
 }
 
-// hasPermittedPath reports whether a path to site that flowPolicy permits is alive.
-func (s *Steering) hasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy) bool {
+// HasPermittedPath implements flow.Selector.
+func (s *Steering) HasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy) bool {
 	return slices.ContainsFunc(s.prober.FindPeer(site).Monitors(), func(monitor *probe.Monitor) bool {
 		return monitor.State() == probe.StateAlive && describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(flowPolicy)
 	})
@@ -100,7 +100,7 @@ func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.S
 func (s *Steering) hasReplacementSite(now mesh.Time, group *flow.Group) bool {
 	peer, service := s.prober.FindPeer(group.Path.Site), group.Destination.Service
 	return slices.ContainsFunc(s.listBetterSites(now, group.Destination, group.Path.Site), func(site mesh.SiteID) bool {
-		return s.hasPermittedPath(site, group.Policy) && peer.IsWithdrawalConfirmed(now, service, s.prober.FindPeer(site))
+		return s.HasPermittedPath(site, group.Policy) && peer.IsWithdrawalConfirmed(now, service, s.prober.FindPeer(site))
 	})
 }
 
@@ -110,7 +110,7 @@ func (s *Steering) searchServingSites(now mesh.Time, group *flow.Group) {
 		return
 	}
 	for _, site := range s.listBetterSites(now, group.Destination, group.Path.Site) {
-		if !s.hasPermittedPath(site, group.Policy) {
+		if !s.HasPermittedPath(site, group.Policy) {
 			s.searchPaths(now, site, group.Policy, selector.SearchUndrained)
 		}
 	}
