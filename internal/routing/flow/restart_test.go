@@ -193,13 +193,14 @@ func TestReopenedTupleLeavesASiteThatOnlyForbiddenPathsReach(t *testing.T) {
 	f := newFixture(t)
 	f.applyEdit("update policy default transports=[private] allow_relay=false")
 	former := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
-	former.IsUplinkFailed[0], former.IsPaused = true, true
+	other := f.Nodes[2-former.Site.ID] // Its late answer leaves the holder in doubt.
+	former.IsUplinkFailed[0], other.IsPaused = true, true
 	f.owner.Reboot(t)
 	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
-	f.RunFor(100 * time.Millisecond)
-	former.IsPaused = false
-	f.RunFor(10 * time.Second)
-	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, 3-former.Site.ID)
+	f.RunFor(1500 * time.Millisecond)
+	other.IsPaused = false
+	f.RunFor(3 * time.Second)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, other.Site.ID)
 }
 
 func TestTupleKeepsItsSiteAfterALongWaitForTheReplicas(t *testing.T) {
