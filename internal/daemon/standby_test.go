@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -18,9 +19,9 @@ func TestHealthyBackupPrecedesADrainedMaster(t *testing.T) {
 		t.Fatal(err)
 	}
 	services := []settings.Service{{Name: "dc", VirtualAddress: netip.MustParseAddr("192.0.2.1")}}
-	backup := &serviceManager{drainFile: drains, settings: services}
+	backup := &serviceManager{drainFile: drains, settings: services, daemon: &daemon{site: 1}, config: configtest.New(t, config.ReplicaCount)}
 	service := new(config.Service)
-	service.Name = "dc"
+	service.ID, service.Name = 1, "dc"
 	if state := backup.decideStatus(service).State; state <= mesh.ServiceAvailable || state >= mesh.ServiceDraining {
 		t.Errorf("state %d, expected one between %d and %d", state, mesh.ServiceAvailable, mesh.ServiceDraining)
 	}
