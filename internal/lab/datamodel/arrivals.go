@@ -40,14 +40,15 @@ type inboundStream struct {
 
 func (s *inboundStream) getNextSendTime() time.Duration { return s.schedule.getSendTime(s.drawnCount) }
 
-// setSchedule replaces the schedule. If the new one comes late from another host, the old one may have drawn packets that
+// setSchedule replaces the schedule. If one from another host was late or lost, the old one may have drawn packets that
 // were never sent. They must not stand for the sender's next packets, which would then seem lost until their numbers had caught up.
 func (s *inboundStream) setSchedule(schedule Schedule) {
 	s.schedule = schedule
-	if s.drawnTime <= schedule.Time {
+	sentCount := schedule.countPackets(max(s.drawnTime, schedule.Time))
+	if s.drawnCount <= sentCount {
 		return
 	}
-	s.drawnCount = min(s.drawnCount, schedule.countPackets(s.drawnTime))
+	s.drawnCount = sentCount
 	expectedCount := s.expectedCount
 	for index := range s.inFlight {
 		expectedCount = max(expectedCount, s.inFlight[index].expectedCount)

@@ -9,19 +9,21 @@ import (
 
 func TestLateScheduleDoesNotHideLaterPackets(t *testing.T) {
 	const partition = "{at: 0s, action: partition, side: {name: east-1}}"
-	for name, isCutOff := range map[string]bool{"late host": false, "cut-off host": true} {
+	for name, testCase := range map[string]struct{ isCutOff, isLost bool }{
+		"late host": {}, "cut-off host": {isCutOff: true}, "lost schedule": {isLost: true},
+	} {
 		f := newFixture(t)
 		f.bindFlow(east, privatePath, 10*voiceRate, false)
 		f.advance(time.Second)
 		options := &f.planes[east].options
 		sendSchedule := options.SendSchedule
 		options.SendSchedule = func(Schedule) {}
-		f.setFault(partition, isCutOff)
+		f.setFault(partition, testCase.isCutOff)
 		f.bindFlow(east, mesh.Path{}, 0, false)
 		f.advance(2 * time.Second)
 		f.setFault(partition, false)
 		options.SendSchedule = sendSchedule
-		f.planes[east].ResendSchedules(func(mesh.SiteID) bool { return true })
+		f.planes[east].ResendSchedules(func(mesh.SiteID) bool { return !testCase.isLost })
 		f.bindFlow(east, privatePath, voiceRate, false)
 		f.advance(time.Second)
 
