@@ -76,6 +76,24 @@ Histories of 0.3 (`ea1317e`) and of `f894c6d8` were judged again with the model 
 Of 29,000 values in the reports of 0.3, one differs: `availability` counts 8,622 checks instead of 8,614. All 40,000 of `f894c6d8` are equal.
 So the credit for standbys and for repair changes no figure of a run that has none.
 
+## 500 machines
+
+1,000 machines were not available. `combined-faults --seed 101 --warmup 70s` ran with 3,000 processes on 500 (11 with 8 cores, 489 with 2) at `31e2c612`. Three machines were cut off for 20 s,
+four powered down and restarted, one of them a replica's, and three destroyed. The lab recognised all ten and no other, and no edit was lost. **The run had 110 violations and was not conclusive.**
+
+All 108 violations of `dwell`, and 173 of its 174 undecided checks, concern two hosts between which a failed host forwarded, or a failed host itself. The rehearsals had too few flows on such pairs to show it.
+
+| Fault of the lab, found by reading | Fix |
+|---|---|
+| Where the grid's last row is incomplete, a pair has one nearest hop. Half of the detours around it led back to it | A detour must have another next hop. A test checks every pair of 500 hosts |
+| After a power loss host 0's notice came sooner than a neighbor's 0.6 s, so the schedules that were sent again went to the dead host. A restarted host was also used before it could forward | No frame passes through a host with an outage, and schedules are sent again three more times |
+| After a lost schedule, the next one was on time and rewound nothing. That path seemed dead for the rest of the run, and no disturbance said so | Every schedule rewinds |
+
+These fixes have unit tests, and were not run on many machines.
+
+The 2 violations of P6 and 221 undecided checks are bindings at `dc-midwest` from 1.0 to 1.6 s after the split healed. No disturbance of that hub explains the two, and they exceed the limit by 7 ms after
+the run's whole observation delay of 381 ms. They are probably the gateway's, like the one in [an earlier `split`](hub-threads.md).
+
 ## Not done
 
-The load of a dead host's flows stays on the links. A host that is lost before the run begins stops it. One machine cannot hold 1,000 hosts, so the root's load there, about 5,000 frames a second each way, is computed and not measured.
+The load of a dead host's flows stays on the links. A host that is lost before the run begins stops it. One machine cannot hold 1,000 hosts, and no run had more than 500.

@@ -109,6 +109,9 @@ func (g *Group) announceOutageLocked(outage Outage) {
 }
 
 func (g *Group) applyOutageLocked(outage Outage) {
+	if outage.End == 0 { // The handler's frames must already avoid the host.
+		g.outages.isActive[outage.Host].Store(true)
+	}
 	g.handler.HandleOutage(outage)
 	g.outages.isActive[outage.Host].Store(outage.End == 0)
 }

@@ -200,3 +200,33 @@ func TestHostIsCutOffOnlyIfNeighborsFallSilentWithTheRoot(t *testing.T) {
 		}
 	}
 }
+
+// The groups do not join. Each hop is chosen as the host that holds the frame would, with every connection still open.
+func TestRoutesAvoidHostsInOutage(t *testing.T) {
+	const hostCount = 500 // The last row has 17 of 23 hosts, so some pairs have a single nearest hop.
+	for _, lostHosts := range [][]int{{150, 151, 152}, {3, 300, 301, 302}, {497, 498, 499}} {
+		groups := make([]*Group, hostCount)
+		for index := range groups {
+			groups[index], _ = NewGroup(t.Context(), Options{Hosts: make([]Host, hostCount), Index: index})
+			for _, p := range groups[index].neighbors {
+				p.isConnected.Store(true)
+			}
+			for _, lost := range lostHosts {
+				groups[index].outages.isActive[lost].Store(true)
+			}
+		}
+		for pair := range hostCount * hostCount {
+			source, destination := pair/hostCount, pair%hostCount
+			if source == destination || slices.Contains(lostHosts, source) || slices.Contains(lostHosts, destination) {
+				continue
+			}
+			route := []int{groups[source].selectFirstHop(destination).index}
+			for len(route) < 3 && route[len(route)-1] != destination {
+				route = append(route, groups[route[len(route)-1]].selectLiveHop(destination).index)
+			}
+			if route[len(route)-1] != destination || slices.ContainsFunc(route, func(hop int) bool { return slices.Contains(lostHosts, hop) }) {
+				t.Fatalf("route %v from %d to %d, expected at most 3 hops that avoid %v", route, source, destination, lostHosts)
+			}
+		}
+	}
+}

@@ -43,37 +43,53 @@ func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
 // shortly before. It returns false if no next hop is connected, or for a packet if the next hop has fallen behind.
 // Frames for one host can overtake each other while a host between the two is silent.
 func (g *Group) QueueFrame(hostIndex int, kind Kind, payload []byte, dueTime time.Duration) bool {
-	nextHop := g.selectLiveHop(hostIndex)
-	if nextHop.isSilent() {
-		nextHop = g.selectDetour(hostIndex, nextHop)
-	}
-	return g.queueFrame(nextHop, addressedFrame{destination: hostIndex, dueTime: dueTime, kind: kind, payload: payload})
+	return g.queueFrame(g.selectFirstHop(hostIndex), addressedFrame{destination: hostIndex, dueTime: dueTime, kind: kind, payload: payload})
 }
 
-// selectLiveHop returns the usual next hop to destination or, if that is silent, the other one that is as near.
+func (g *Group) selectFirstHop(destination int) *peer {
+	nextHop := g.selectLiveHop(destination)
+	if !g.canUseHop(nextHop, destination) {
+		return g.selectDetour(destination, nextHop)
+	}
+	return nextHop
+}
+
+// canUseHop is false for a host with an outage that would have to forward. The root may notice
+// a loss before this host does, and a restarted host is connected before it can forward in time.
+func (g *Group) canUseHop(p *peer, destination int) bool {
+	return !p.isSilent() && (p.index == destination || !g.IsInOutage(p.index))
+}
+
+// selectLiveHop returns the usual next hop to destination or, if that is unusable, the other one that is as near.
 func (g *Group) selectLiveHop(destination int) *peer {
 	nextHop := g.peers[g.grid.selectNextHop(g.options.Index, destination)]
-	if nextHop.isSilent() {
+	if !g.canUseHop(nextHop, destination) {
 		return g.peers[g.grid.selectOtherHop(g.options.Index, destination)]
 	}
 	return nextHop
 }
 
-// selectDetour returns a neighbor that is not silent and does not need this host to reach destination, or else fallback.
+// selectDetour returns a usable neighbor whose own next hop to destination is none that this host has rejected, or else fallback.
 func (g *Group) selectDetour(destination int, fallback *peer) *peer {
-	isNeighbor := g.grid.areNeighbors(g.options.Index, destination)
+	source := g.options.Index
+	usualHop, otherHop := g.grid.selectNextHop(source, destination), g.grid.selectOtherHop(source, destination)
 	for offset := range g.neighbors {
-		p := g.neighbors[(destination+g.options.Index+offset)%len(g.neighbors)]
-		if p.index != rootIndex && !p.isSilent() && (!isNeighbor || g.grid.areNeighbors(p.index, destination)) {
+		p := g.neighbors[(destination+source+offset)%len(g.neighbors)]
+		if p.index == rootIndex || !g.canUseHop(p, destination) {
+			continue
+		}
+		hop := g.grid.selectNextHop(p.index, destination)
+		if hop == destination || usualHop != destination && hop != usualHop && hop != otherHop && !g.IsInOutage(hop) {
 			return p
 		}
 	}
 	return fallback
 }
 
-// IsOnRoute reports whether hostIndex is an end, or the usual hop between the ends, of the frames for destination.
+// IsOnRoute reports whether hostIndex is an end of the frames for destination, or one of the nearest hops between the ends.
 func (g *Group) IsOnRoute(hostIndex, destination int) bool {
-	return hostIndex == g.options.Index || hostIndex == destination || hostIndex == g.grid.selectNextHop(g.options.Index, destination)
+	source := g.options.Index
+	return slices.Contains([]int{source, destination, g.grid.selectNextHop(source, destination), g.grid.selectOtherHop(source, destination)}, hostIndex)
 }
 
 // queueFrame gives each remaining hop of frame an equal share of its spare time.

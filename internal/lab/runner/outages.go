@@ -20,6 +20,9 @@ const (
 	maxNamedSiteCount = 6
 )
 
+// scheduleResendDelays reach beyond the time in which a host avoids a silent neighbor, and then that in which it reconnects.
+var scheduleResendDelays = []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}
+
 // outageDriver turns each outage of a host into an emulated partition of its sites. That makes the end of
 // the outage exact, and stops the modelled data packets, which would otherwise keep arriving from a dead host.
 // The group serializes the calls that use its fields.
@@ -152,12 +155,23 @@ func (d *modelledDataPlane) noteHostRestart(sites []mesh.SiteID, restartCount in
 	}
 }
 
-// resendSchedules repeats the schedules that may have been lost at the host with hostIndex.
+// resendSchedules repeats the schedules that may have been lost at the host with hostIndex. It does so again after each of
+// scheduleResendDelays, because the hosts on their way may not have noticed the change yet, and nothing acknowledges a schedule.
 func (d *modelledDataPlane) resendSchedules(hostIndex int) {
 	if d == nil {
 		return
 	}
+	d.resendSchedulesOnce(hostIndex)
+	for _, delay := range scheduleResendDelays {
+		time.AfterFunc(delay, func() { d.resendSchedulesOnce(hostIndex) })
+	}
+}
+
+func (d *modelledDataPlane) resendSchedulesOnce(hostIndex int) {
 	c := d.cluster
+	if c.ctx.Err() != nil {
+		return
+	}
 	for _, site := range c.sites {
 		d.updatePlane(site, func(plane *datamodel.Plane) {
 			plane.ResendSchedules(func(receiver mesh.SiteID) bool {
