@@ -81,7 +81,7 @@ So the credit for standbys and for repair changes no figure of a run that has no
 1,000 machines were not available. `combined-faults --seed 101 --warmup 70s` ran with 3,000 processes on 500 (11 with 8 cores, 489 with 2) at `31e2c612`. Three machines were cut off for 20 s,
 four powered down and restarted, one of them a replica's, and three destroyed. The lab recognised all ten and no other, and no edit was lost. **The run had 110 violations and was not conclusive.**
 
-All 108 violations of `dwell`, and 173 of its 174 undecided checks, concern two hosts between which a failed host forwarded, or a failed host itself. The rehearsals had too few flows on such pairs to show it.
+All 108 violations of `dwell`, and 172 of its 174 undecided checks, concern two hosts between which a failed host forwarded, or a failed host itself. The rehearsals had too few flows on such pairs to show it.
 
 | Fault of the lab, found by reading | Fix |
 |---|---|
