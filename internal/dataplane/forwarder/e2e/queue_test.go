@@ -129,6 +129,10 @@ func TestEveryDroppedPacketIsCounted(t *testing.T) {
 			m.server.host.listenUDP(bulkPort)
 			countAccounted := func() (receivedCount, dropCount int) {
 				dropCount = m.client.sumMetrics("forwarder_drops_total") + m.server.sumMetrics("forwarder_drops_total")
+				// A dropped packet that repair restores is also received.
+				for _, outcome := range []string{"parity", "retransmission"} {
+					dropCount -= m.server.sumMetrics(`repair_missing_packets_total{outcome="` + outcome + `"}`)
+				}
 				return m.server.sumMetrics(`forwarder_packets_total{direction="received"}`), dropCount
 			}
 			initialReceivedCount, initialDropCount := countAccounted()
