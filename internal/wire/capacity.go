@@ -8,6 +8,8 @@ const (
 	MessageCapacityRequest = MessageStandbyNotice + 1 + iota
 	// MessageCapacityReply carries a CapacityMessage that reports the packets that have arrived.
 	MessageCapacityReply
+	// MessageCapacityRefusal carries a CapacityMessage that answers a request for which its sender has no padding to spare.
+	MessageCapacityRefusal
 )
 
 // CapacityMessage is one step of a capacity test. Its layout, with sizes in bytes:
@@ -24,7 +26,7 @@ func (m CapacityMessage) Append(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, byte(m.Type)), m.PacketCount)
 }
 
-// ParseCapacityMessage decodes a MessageCapacityRequest or a MessageCapacityReply.
+// ParseCapacityMessage decodes a message of any of these types.
 func ParseCapacityMessage(message []byte) (CapacityMessage, error) {
 	reader := NewReader(message)
 	parsed := CapacityMessage{Type: MessageType(reader.ReadUint8()), PacketCount: reader.ReadUint32()}

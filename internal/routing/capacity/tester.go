@@ -38,6 +38,8 @@ const (
 	// A site serves the tests of its peers with at most maxServedRate, summed over servedPeriod.
 	maxServedRate = 8 * maxOfferedRate
 	servedPeriod  = 100 * time.Millisecond
+	// A test that it refuses says nothing of the path, and is repeated after refusalPause.
+	refusalPause = 10 * time.Second
 )
 
 // Verdict is what a recent test has shown of a path.
@@ -78,7 +80,7 @@ type Tester struct {
 type result struct {
 	verdict   Verdict
 	startTime mesh.Time
-	pause     time.Duration // before the next test; 0 unless this one failed
+	pause     time.Duration // before the next test; 0 if this one passed
 }
 
 type test struct {
@@ -191,7 +193,7 @@ func (t *test) computeVerdict(now mesh.Time) Verdict {
 	return VerdictPending
 }
 
-// HandleMessage processes a wire.MessageCapacityRequest or a wire.MessageCapacityReply that arrived on path.
+// HandleMessage processes a wire.CapacityMessage that arrived on path.
 func (t *Tester) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	received, err := wire.ParseCapacityMessage(message)
 	switch current := t.running; {
@@ -199,6 +201,8 @@ func (t *Tester) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	case received.Type == wire.MessageCapacityRequest:
 		t.serveRequest(now, path, received.PacketCount)
 	case current == nil || current.Path != path:
+	case received.Type == wire.MessageCapacityRefusal:
+		t.results[path], t.running = result{verdict: VerdictNone, startTime: now, pause: refusalPause}, nil
 	case current.startTime == 0:
 		inboundCount := t.dataPlane.ReadCounters(path).Received
 		current.startTime, current.inbound = now, deliveryCounter{inboundCount, inboundCount}
@@ -214,9 +218,12 @@ func (t *Tester) serveRequest(now mesh.Time, path mesh.Path, packetCount uint32)
 		t.servedTime, t.servedCount = now, 0
 	}
 	reply := wire.CapacityMessage{Type: wire.MessageCapacityReply, PacketCount: t.dataPlane.ReadCounters(path).Received}
+	if packetCount > uint32(maxServedCount-t.servedCount) {
+		reply.Type, packetCount = wire.MessageCapacityRefusal, 0
+	}
 	t.peers.Send(now, path, mesh.Urgent, reply.Append(nil))
-	if count := int(min(packetCount, uint32(maxServedCount-t.servedCount))); count > 0 {
-		t.servedCount += count
-		t.dataPlane.SendPadding(path, count)
+	if packetCount > 0 {
+		t.servedCount += int(packetCount)
+		t.dataPlane.SendPadding(path, int(packetCount))
 	}
 }

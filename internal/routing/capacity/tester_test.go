@@ -190,12 +190,26 @@ func TestSiteWithoutSupportDoesNotHoldTheTransferBack(t *testing.T) {
 	}
 }
 
-func TestServedPaddingIsBounded(t *testing.T) {
+func TestBusySiteBoundsItsPaddingAndCausesNoVerdict(t *testing.T) {
 	n := newNetwork(units.Gbit, units.Gbit, 20*time.Millisecond)
-	for range 100 {
-		n.remote.HandleMessage(n.now, testedPath, wire.CapacityMessage{Type: wire.MessageCapacityRequest, PacketCount: math.MaxUint32}.Append(nil))
+	n.local.StartTest(n.now, capacity.Request{Path: testedPath, Rate: transferRate, RoundTrip: 2 * n.delay, IsInbound: true})
+	const busyDuration = time.Second
+	for range busyDuration / stepInterval { // Other peers take the remote site's padding.
+		inFlight, idleTime := n.remote.inFlight, n.remote.idleTime
+		for _, packetCount := range []uint32{math.MaxUint32, 1600, 10} {
+			n.remote.HandleMessage(n.now, mesh.Path{Site: 3}, wire.CapacityMessage{Type: wire.MessageCapacityRequest, PacketCount: packetCount}.Append(nil))
+		}
+		n.remote.inFlight, n.remote.idleTime = inFlight, idleTime
+		n.runFor(stepInterval)
 	}
-	if byteCount := n.remote.paddingCount * paddingSize; byteCount == 0 || byteCount > 2e6 {
-		t.Errorf("%d bytes of padding at once, expected some and at most 2 MB", byteCount)
+	if rate := units.Rate(8 * paddingSize * n.remote.paddingCount); rate == 0 || rate > 160*units.Mbit {
+		t.Errorf("padding at %v, expected some and at most 160Mbit", rate)
+	}
+	if verdict, _ := n.local.GetVerdict(n.now, testedPath); verdict != capacity.VerdictNone {
+		t.Errorf("verdict %d from a busy site, expected none", verdict)
+	}
+	n.runFor(10 * time.Second)
+	if verdict := n.runTest(false, true); verdict != capacity.VerdictPassed {
+		t.Errorf("verdict %d once the site is idle, expected a pass", verdict)
 	}
 }
