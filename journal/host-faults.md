@@ -89,10 +89,10 @@ All 108 violations of `dwell`, and 172 of its 174 undecided checks, concern two 
 | After a power loss host 0's notice came sooner than a neighbor's 0.6 s, so the schedules that were sent again went to the dead host. A restarted host was also used before it could forward | No frame passes through a host with an outage, and schedules are sent again three more times |
 | After a lost schedule, the next one was on time and rewound nothing. That path seemed dead for the rest of the run, and no disturbance said so | Every schedule rewinds |
 
-These fixes have unit tests, and were not run on many machines.
+These fixes have unit tests. A fifth rehearsal, with 67 hosts and nine faults of the same pattern, was conclusive with no violation, but so were those before the fixes.
 
 The 2 violations of P6 and 221 undecided checks are bindings at `dc-midwest` from 1.0 to 1.6 s after the split healed. No disturbance of that hub explains the two, and they exceed the limit by 7 ms after
-the run's whole observation delay of 381 ms. They are probably the gateway's, like the one in [an earlier `split`](hub-threads.md).
+the run's whole observation delay of 381 ms. They are probably the gateway's, like the one in [an earlier `split`](hub-threads.md). That finding is open: no simulation was tried, so it has no expected failure.
 
 ## Not done
 
