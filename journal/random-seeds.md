@@ -99,7 +99,7 @@ At f894c6d8, 4 of 197 seeds had a violation. The later ones ran under the [narro
 | 1000864 | P4 | After a pause of 27 s, flows paused their second path and so got a standby that the first tick had not withheld yet | Fixed: a stall withholds it at once |
 | 1000937 | `availability` | A reopened tuple waited for as long as its site answered on paths that its policy forbids | Fixed |
 | 1000939 | `availability` | The checker took a delayed packet of a former process for a sign that a NAT was open | Fixed in the checker |
-| 1000963 | `service_affinity`, by 7 ms | A chance suspicion preceded the failure, and started the failover delay | Open. Counting from a probe that arrives after the suspicion did not help this seed |
+| 1000963 | `service_affinity`, by 7 ms | A chance suspicion preceded the failure, and started the failover delay | Fixed: the delay starts when the first test times out, which costs each change of site that timeout. Counting from a probe that arrives after the suspicion did not help |
 | 1000102, 1000484 | `routes` | A gateway lacked a route for over 15 s | See [the spread of routes](route-spread.md) |
 | 1000799 | `routes` | The checker took a closed tunnel between two NATs for a connection | Fixed in the checker |
 

@@ -19,7 +19,9 @@ const overloadLossPercent = 1
 // watchOutage starts the timers of a path that is not up, and tests it.
 func watchOutage(now mesh.Time, group *Group, plan *Plan) {
 	if group.StartTime == 0 {
-		group.StartTime, group.ReachableTime, group.StallDuration = now, now, group.getCurrent().StallDuration
+		group.StartTime, group.StallDuration = now, group.getCurrent().StallDuration
+		// A chance miss can start the outage, and the site may then deliver until the answer to the first test is due.
+		group.ReachableTime = now.Add(min(group.getCurrent().Timeout, retestInterval))
 	}
 	if current := group.getCurrent(); current.Liveness != LivenessFailed {
 		plan.Tests = append(plan.Tests, current)
@@ -158,8 +160,6 @@ func watchSite(now mesh.Time, group *Group, plan *Plan) {
 		if path.LastRoundTripTime > group.StartTime && path.Timeout < mesh.MaxRoundTripAge {
 			group.ReachableTime = max(group.ReachableTime, min(now, path.AnswerTime.Add(path.Timeout)))
 		}
-		// A suspicion can precede the failure by a round trip, which a packet that arrived after it shows.
-		group.ReachableTime = max(group.ReachableTime, min(path.LastArrivalTime, group.StartTime.Add(path.Timeout)))
 		if path.Liveness < LivenessDown && path.IsTesting {
 			untestedTime = max(untestedTime, path.LastTestTime)
 		}

@@ -18,14 +18,12 @@ func TestFailoverDelayCountsFromTheLastAnswerOnAnyPath(t *testing.T) {
 	}
 }
 
-func TestFailoverDelayCountsFromAPacketThatArrivedDuringTheFirstTest(t *testing.T) {
-	group := newFailingGroup(voice, selector.LivenessFailed, 2900*time.Millisecond)
+func TestFailoverDelayCountsFromTheTimeoutOfTheFirstTest(t *testing.T) {
+	group := newFailingGroup(voice, selector.LivenessSuspect, 0)
 	withService(group)
-	current := &group.Paths[0]
-	for arrivalDelay, expected := range map[time.Duration]time.Duration{current.Timeout / 2: current.Timeout / 2, time.Second: current.Timeout} {
-		current.LastArrivalTime = group.StartTime.Add(arrivalDelay)
-		if timers, _ := newPlanner().Step(now, *group); timers.ReachableTime != group.StartTime.Add(expected) {
-			t.Errorf("arrival after %v: reachable for %v after the suspicion, expected %v", arrivalDelay, timers.ReachableTime.Sub(group.StartTime), expected)
-		}
+	group.Outage = selector.Outage{}
+	expected := group.Paths[0].Timeout
+	if timers, _ := newPlanner().Step(now, *group); timers.ReachableTime != now.Add(expected) {
+		t.Errorf("reachable for %v after the suspicion, expected %v", timers.ReachableTime.Sub(now), expected)
 	}
 }
