@@ -55,3 +55,5 @@ A million flows at 10 Gbit/s take 1.34 s instead of 19 s, in virtual time. `Test
 **Test.** `TestPeerThatRestartedInAnOutageIsBoundWithinSecondAndRoundTrip` and `TestPeerIsBoundInTimeAfterShortRestartAndLostPackets` fail without the handshakes, and
 `TestPeerThatRestartedInAnOutageOfTheOwnerIsBoundWithinSecondAndRoundTrip` without their fast repetition. The expected failures are `TestPeerThatLostItsSummaryIsBoundWithinSecondAndRoundTrip`,
 `TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay` and `TestRestartedPeerGetsManyBindingsInTimeOnASlowLine`.
+
+**Later.** The case of a rebooted site behind a NAT, with a round trip of 2.2 s and an outage of 45 s, passes at 31e2c612 and is now asserted. It also passed with ten outages from 44 to 46.7 s. Which change fixed it was not traced.

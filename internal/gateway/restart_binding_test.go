@@ -122,7 +122,9 @@ func TestPeerThatRebootedInAnOutageIsBoundWithinSecondAndRoundTrip(t *testing.T)
 func TestPeerThatRebootedIsBoundWithinSecondAndRoundTrip(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 300, checkBindingAfterReboot(t, pathPublic, true, 12*time.Second))
-	knownbug.ExpectFailure(t, 300, checkBindingAfterReboot(t, pathNAT, false, 45*time.Second))
+	if err := checkBindingAfterReboot(t, pathNAT, false, 45*time.Second); err != nil {
+		t.Errorf("behind a NAT: %v", err)
+	}
 }
 
 func TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -165,4 +166,23 @@ func TestShortOutageOfAlternativeDoesNotRestartTheWaitForTheDefaultPath(t *testi
 	f.RunFor(700 * time.Millisecond)
 	failUplinks(f.target)
 	f.waitUntil(mesh.MaxFailoverTime-f.Now.Sub(requestTime), "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+}
+
+// The search gets its first answer late, and no tunnel ever answers. The flow cannot tell that from a site that has just returned.
+func TestFlowWhoseRelayIsFoundLateIsPlacedInTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+	requestTime := f.Now
+	dropEarlyPackets := func(bool) (time.Duration, bool) { return 0, f.Now.Sub(requestTime) < 2500*time.Millisecond }
+	f.target.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{dropEarlyPackets, dropEarlyPackets, dropEarlyPackets}
+	id := f.requestFlow(toTarget, 0)
+	f.waitUntil(4*time.Second, "a round trip", func() bool { return f.source.Prober().FindPeer(toTarget.Site).IsReachable() })
+	answerTime := f.Now
+	f.waitUntil(3*time.Second, "a decision", func() bool { return f.decisions[id].Path.IsRelayed() })
+	var violation error
+	if deadline := max(requestTime.Add(3*time.Second), answerTime.Add(200*time.Millisecond)); f.Now > deadline {
+		violation = fmt.Errorf("placed %v after the request and %v after the first answer", f.Now.Sub(requestTime), f.Now.Sub(answerTime))
+	}
+	knownbug.ExpectFailure(t, 921, violation)
 }
