@@ -10,15 +10,16 @@ Nobody knew which load breaks a promise first, or whether the overload then ends
 | Peers | New flows a second: offered, recorded | p99 of a binding |
 |--:|---|--:|
 | 3,000 | 24,000, all, at 29% of each core | In time |
+| 3,000 | 105,000, 102,000, at 48% of each core (`6af1177a`) | 367 ms |
 | 1,000 | 117,600 recorded | 249 ms |
 | 3,000 | 150,000, 119,000 | 1.9 s |
 | 3,000 | 300,000 | The client's stream overflows |
 
-The core's thread is the limit, at 3.4 µs a record. A restart at 150,000 had a p99 of 4 s and 615 failovers, and the hub was normal after 3.25 s.
+The other rows precede the mailbox below. The core's thread is the limit, at 3.4 µs a record. A restart at 150,000 had a p99 of 4 s and 615 failovers, and the hub was normal after 3.25 s.
 
 | Finding | Change | Gain |
 |---|---|---|
-| Moves and Raft messages waited behind new flows | A mailbox for routine updates (`b1871b99`) | `TestMoveOvertakesABacklogOfRoutineUpdates`. The throughput fell to 82,000 until `3dab43f5`, and was not measured after it |
+| Moves and Raft messages waited behind new flows | A mailbox for routine updates (`b1871b99`) | `TestMoveOvertakesABacklogOfRoutineUpdates`. The throughput fell to 82,000 until `3dab43f5` |
 | A hub charged its acknowledgements to its own lowered rate, refused some, and got the updates again | They are free (`eda9ff52`) | Not measured alone |
 | `FindTransitOutages` and the allowance for misses visited every path at each tick | Both are lazy (`9ffbdd9a`) | 5% of the hub's CPU time, by its profile |
 | The updates that follow a handshake held only one path's groups | The last takes the others' (`a74c905a`) | 38 late bindings instead of 155 in a simulated restart with one core at a hub load of 4,000 |
