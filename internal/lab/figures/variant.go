@@ -21,7 +21,7 @@ const defaultVariantName = "default"
 
 var variants = []variant{
 	{name: defaultVariantName, title: "Default"},
-	{name: "no-redundancy", title: "No redundancy", disabledFeatures: history.Features{history.FeatureRedundancy}},
+	{name: "no-redundancy", title: "No redundancy", disabledFeatures: history.Features{history.FeatureRedundancy, history.FeatureRepair}},
 	{name: "no-rate-control", title: "No rate control", disabledFeatures: history.Features{history.FeatureRateControl}},
 	{
 		name: "selection-only", title: "Selection only",
@@ -43,7 +43,9 @@ func ListVariantNames() []string {
 // findVariant returns the variant with the given strategy and the given features, separated by commas, disabled.
 func findVariant(strategy, disabledFeatures string) (variant, error) {
 	index := slices.IndexFunc(variants, func(next variant) bool {
-		return next.strategy.String() == strategy && next.disabledFeatures.String() == disabledFeatures
+		// The results of a release without repair do not name it.
+		formerFeatures := slices.DeleteFunc(slices.Clone(next.disabledFeatures), func(f history.Feature) bool { return f == history.FeatureRepair })
+		return next.strategy.String() == strategy && (next.disabledFeatures.String() == disabledFeatures || formerFeatures.String() == disabledFeatures)
 	})
 	if index < 0 {
 		return variant{}, fmt.Errorf("strategy %q with disabled features %q is none of the variants %q",
