@@ -18,6 +18,8 @@ import (
 const (
 	// maxInboundRepairMemory bounds the held packets, the members of parity groups, the gaps and the streams of all peers.
 	maxInboundRepairMemory = 128 << 20
+	// overflowPause is for how long a drop in an uplink's interface queue suspends its repair. The receiver sees that loss without a queue.
+	overflowPause = time.Second
 	// repairBatchSize streams are advanced between two flushes.
 	repairBatchSize = 64
 )
@@ -25,6 +27,8 @@ const (
 // repairState is safe for concurrent use. A stream's mutex precedes its mutex.
 type repairState struct {
 	planCount atomic.Int64 // spares the packets of a healthy day the lock
+	// overflowTimes holds the mesh.Time of the latest drop in the interface queue of each uplink, or 0.
+	overflowTimes [mesh.MaxUplinks]atomic.Int64
 
 	mutex        sync.RWMutex
 	plans        map[mesh.Path]*mesh.RepairPlan
@@ -59,8 +63,16 @@ func (f *Forwarder) SetRepairPlan(path mesh.Path, plan *mesh.RepairPlan) {
 	s.planCount.Store(int64(len(s.plans)))
 }
 
-func (s *repairState) findPlan(path mesh.Path) *mesh.RepairPlan {
+func (s *repairState) recordOverflow(now mesh.Time, uplink mesh.UplinkIndex) {
+	s.overflowTimes[uplink].Store(int64(now))
+}
+
+// findPlan returns nil while the local uplink of path is congested.
+func (s *repairState) findPlan(now mesh.Time, path mesh.Path) *mesh.RepairPlan {
 	if s.planCount.Load() == 0 {
+		return nil
+	}
+	if overflowTime := mesh.Time(s.overflowTimes[path.Local].Load()); overflowTime != 0 && now.Sub(overflowTime) < overflowPause {
 		return nil
 	}
 	s.mutex.RLock()

@@ -139,9 +139,9 @@ func (w *ingress) handleRepairRequest(path mesh.Path, payload []byte) {
 		return
 	}
 	w.repairs.mutex.RLock()
-	stream, plan := w.repairs.outboundByID[request.StreamID], w.repairs.plans[path]
+	stream := w.repairs.outboundByID[request.StreamID]
 	w.repairs.mutex.RUnlock()
-	if stream == nil || plan == nil || stream.key.path != path {
+	if stream == nil || stream.key.path != path || w.repairs.findPlan(w.now, path) == nil {
 		return
 	}
 	stream.mutex.Lock()

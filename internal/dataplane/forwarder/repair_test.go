@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func TestEndedPlanAnswersNoRequestAndTheHoldEnds(t *testing.T) {
 	method := orderedRetransmission
 	method.MaxWait = time.Minute
 	m, packets := newLossyMesh(t, method, 0), newPackets(paymentTuple, 2)
-	plan := m.client.repairs.findPlan(directPath)
+	plan := m.client.repairs.findPlan(0, directPath)
 	m.client.injectPackets(packets[0])
 	// The stream's next packet reveals the gap only after the plan has ended.
 	output := m.client.newTransmitter(nil)
@@ -96,6 +97,18 @@ func TestEndedPlanAnswersNoRequestAndTheHoldEnds(t *testing.T) {
 }
 
 func getPaymentKey() mesh.ConnectionKey { return conntrack.NewKey(mesh.DefaultSegment, paymentTuple) }
+
+func TestOverflowOfTheInterfaceQueueSuspendsRepair(t *testing.T) {
+	m, overflowTime := newLossyMesh(t, orderedRetransmission), clock.Read().Add(time.Hour) // so that no slow machine outlasts the pause
+	m.client.repairs.recordOverflow(overflowTime, directPath.Local)
+	m.client.transferPackets(m.server, newPackets(paymentTuple, 10)...)
+	if size := m.client.repairs.outboundBudget.GetUsedSize(); size != 0 {
+		t.Errorf("repair uses %d bytes, expected none", size)
+	}
+	if m.client.repairs.findPlan(overflowTime.Add(overflowPause), directPath) == nil {
+		t.Errorf("no plan %v after the overflow, expected the repair to resume", overflowPause)
+	}
+}
 
 func TestPolicyWithoutAMethodJoinsNoStream(t *testing.T) {
 	m := newLossyMesh(t, mesh.RepairMethod{})

@@ -161,7 +161,7 @@ func (t *transmitter) selectRoute(route datapath.Route) bool {
 	}
 	t.hop, t.writer, t.dscps = hop, &t.writers[hop.Uplink], t.forwarder.uplinks[hop.Uplink].dscps.Load()
 	t.writer.setPort(port)
-	t.repairPlan = t.forwarder.repairs.findPlan(route.Path)
+	t.repairPlan = t.forwarder.repairs.findPlan(t.routeTime, route.Path)
 	t.maxMessageSize, t.maxDatagramSize = port.queue.getMaxMessageSize(), udp.MaxSegmentedSize
 	if t.isLimitedByMTU() {
 		t.maxDatagramSize = hop.MTU.GetSize(t.routeTime)
@@ -221,6 +221,9 @@ func (t *transmitter) sendMessage() {
 		HopLimit: dataHopLimits[t.hop.Urgency],
 	})
 	isQueueFull := errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.EAGAIN)
+	if isQueueFull {
+		t.forwarder.repairs.recordOverflow(t.routeTime, t.hop.Uplink)
+	}
 	if !isQueueFull && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
 		t.forwarder.activateDiscovery(t.route.Path, t.hop.MTU)
 	}
