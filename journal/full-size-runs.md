@@ -10,3 +10,38 @@ One machine with 32 cores holds about 850 real gateways, and one simulation of 1
 | Does the lab judge a run in which real machines are destroyed, cut off and powered down? | A dozen machines, as a rehearsal for the next row |
 | Does `combined-faults` keep the promises on 1,000 machines, with such faults? | 1,000 machines, most with one core, once |
 | Do 10,000 simulated gateways keep the promises through `main-job`, `futile-search` and `peering-failure`? | One machine for each run |
+
+## The runs
+
+All have 3,000 real processes on shared virtual machines, and seed 101 unless stated. None was valid. Each set of machines was borrowed anew, so the rows differ in their hardware too.
+
+| Machines | Scenario | Commit | Result |
+|--:|---|---|---|
+| 70 | `main-job-busy` | `02b7d828` | 115,662 violations of P6, 33,939 of P5, 14 of `failover` and 28 of `availability` |
+| 70 | `herd` | `02b7d828` | Conclusive, no violation. Recovery from the degraded trunk: 785 ms, p99 2,267 |
+| 70 | `split` | `02b7d828` | Conclusive, no violation |
+| 70 | `main-job-busy`, seed 103, under a profiler | `02b7d828` | 588,434 of P6, 19,286 of P5, 19 of `failover`, 786 of `availability`, and one each of P3 and P4. Those two were not traced |
+| 70 | `main-job-busy` | `b0ed05d6` | No verdict. The emulators were late from the start, probably because the branches could use the lab's CPUs. That change was reverted |
+| 70 | `main-job` | `31e2c612` | Conclusive, no violation; see [where the time goes](where-the-time-goes.md) |
+| 70 | `main-job-busy` | `31e2c612` | Did not start: the other hosts joined while host 0 still judged the previous run, and were refused |
+| 70 | `main-job-busy` | `75b40fb4` | 8,812 of P6 and 2 of P5. Not conclusive: 49,276 checks of P6 and 59,650 of `availability` were undecided on saturated hosts |
+| 12 | `combined-faults` at a twentieth of the size, with four faults of machines | `02b7d828` | Conclusive, no violation |
+| 500 | `combined-faults`, with ten faults of machines | `31e2c612` | 108 of P5, [through faults of the lab](host-faults.md#500-machines), and 2 of P6. Not conclusive |
+| 500 | The same | `91bb7703` | 726 of P6 and 54 of P5. Not conclusive: 3% of the checks of P6 after the split healed were undecided |
+
+A request for 1,000 machines was refused, with a limit of 500. Both runs on 500 recognised the ten faults and no other, and kept all 41 acknowledged edits.
+
+Between the first and the last `main-job-busy`, hubs began to relay on all shards, and the model stopped charging repair's markers for each flow. Their gains were not measured apart, and the machines differed.
+
+**The second run on 500 machines was not traced, and its history was not kept.** The first violations of P6 are new flows that `dc-midwest` bound after about 2 s, and the first of P5 are on paths to it.
+That hub used 1.7 cores, with a backlog of up to 644 ms, against 1.9 cores and 74 ms in the first run. So its machine may have been slower, but the promises hold on slow machines too.
+
+## Simulations of 10,000
+
+Three runs on machines with 8 cores and 32 GB gave no result: two reached their memory limit just after the first fault, and the third was stopped with them.
+On 32 cores and 64 GB, `peering-failure` at `44684a10` had no violation. It took 14 minutes and kept 15 cores busy. Its flows recovered in 0.3 to 1 s, but the slowest 1% took up to 18 s, and 2.6% of all flow time was avoidable.
+
+## What stands in the way
+
+- With 1.4 million flows a branch takes 4% of a core, so 47 of them saturate the four CPUs that they get on a machine. A conclusive `main-job-busy` needs more machines, or cheaper branches.
+- The busiest hub binds new flows late when it is short of CPU time. The simulator does not show that at these loads, so there is no expected failure.

@@ -3,6 +3,28 @@
 The main job is to keep every flow on a working path while links and sites fail. In [its scenario](../scenarios/main-job.yaml), a region's trunk fails, a data center
 loses power and the busiest trunk fails, under one edit a second.
 
+## After repair and the first window of grants
+
+3,000 gateways at `31e2c612`, one run each. The columns are those of the [next section](#after-path-groups-and-standbys). The simulation is seed 1. The real processes are seed 101, on [70 machines](full-size-runs.md)
+that lost 10% to 12% of their CPU time. That run was conclusive and had no violation, but **it was not valid, so its times are upper bounds.**
+
+| Phase | Limit | Simulated | Real processes | Split | Why the last were last |
+|---|--:|---|---|---|---|
+| **Trunk:** one flow's recovery, p50 / p99 | 45 | 53 / 199 | 117 / 302 | | |
+| Other flows moved | 45 | 682 / 768 / 1592 | 693 / 804 / 2740 | 1.9 / 0.8 / 1.9 / 6 / 89 | Nothing sets them apart |
+| Far ends followed | 114 | 713 / 824 / 1630 | 732 / 854 / 2772 | 1.8 / 0.8 / 2.3 / 7 / 88 | More flows |
+| **Dark data center:** critical flows moved | 3025 | 3159 / 3322 / 3966 | 3279 / 3394 / 10474 | 1.5 / 0.7 / 1.4 / 6 / 90 | `failover_delay`. Real: stolen time, and waiting for a core |
+| **Busiest trunk:** one flow's recovery, p50 / p99 | 49 | 53 / 470 | 262 / 6543 | | Real: rate limits are 55% of the run's avoidable time |
+| Other flows moved | 68 | 463 / 722 / 2698 | 659 / 2084 / 2713 | 1.7 / 0.7 / 2.0 / 7 / 88 | In the trunk's region. Real: a late host |
+| Far ends followed | 134 | 717 / 819 / 2730 | 746 / 898 / 2738 | 2.1 / 1.0 / 2.4 / 8 / 86 | More flows |
+| **Median edit** applied | 91 | 113 / 132 / 195 | 209 / 252 / 1080 | 1.4 / 0.7 / 8.2 / 15 / 75 | Distance. Real: waiting for a core |
+| **One open,** p50 / p99 / max | 0 | 0 / 0.2 / 3339 | 0.7 / 90 / 7877 | | No recent packet on the path. Real: a late host |
+
+Simulated, 0.076% of all flow time and **0.039%** of the critical flows' is avoidable (targets 0.12 and 0.02), with no overload. `futile-search` costs a branch **318** kbit/s, and **890** at the 99th percentile (targets 300 and 800).
+
+The simulated median is now within 1.2 times the limit. **What stands in the way:** the critical flows' time is [the change of site](site-change.md). On real machines the median is 2 to 5 times the simulator's,
+and rate limits appear that the simulation lacks. The likely cause is that late packets look like a queue to grants and rate control; that was not traced.
+
 ## After path groups and standbys
 
 3,000 gateways. Times are in ms from the fault or the request, for *half of the gateways / 90% / the last*, as the report's [`phases`](../docs/lab/report.md#phases) defines them and their limit.
