@@ -159,3 +159,20 @@ With path groups and standbys (`5f6561bd`), both scores are 0.71 of release 0.3'
 Four families are worse: `bufferbloat` (0.39% to 0.96%) and `light-trunk-loss` (0.22% to 0.27%) in critical time, and `handovers` (1.08% to 1.27%) and `light-line-loss` (0.18% to 0.28%) for all flows.
 The first was not traced. It remains without standbys, without the filter of spikes and without proportional shares, and six tuning seeds do not show it.
 `elastic_goodput_ratio` is 0.97 or more in every family with transfers but `excess-demand`, whose one such seed has 0.74, against a target of 0.8.
+
+## The baselines after repair
+
+The saved baselines dated from before path groups, and `make suite-check` would have passed scores 2.4 times today's. They were regenerated at `236e1927`. Against the old ones, with 40 gateways and three tuning seeds:
+
+| Ratio to the old baseline | With hub load | Without |
+|---|--:|--:|
+| Score: critical, all flows | 0.51, 0.49 | 0.47, 0.52 |
+| `herd`: critical, all flows | **1.59**, 0.54 | 0.36, **2.04** |
+| `one-way-failure`, critical | **1.27** | **1.22** |
+| `bursty-trunk-loss`, critical | **1.15** | **1.28** |
+| `excess-demand`: critical, all flows | **1.10**, 0.76 | 1.01, **1.05** |
+| `bufferbloat`, critical | **1.08** | **1.06** |
+| `dark-datacenter`, all flows | 0.98 | **1.05** |
+
+No other family is above 1.02. The model of hub load changed between the two, so the second column is the fair one.
+**The regression in `herd` is not gone.** That family was at 0.56 to 0.72 after the changes to [rate control](herding.md), and is at 2.04 again after later changes of timing. The new baseline no longer shows it.
