@@ -44,4 +44,6 @@ On 32 cores and 64 GB, `peering-failure` at `44684a10` had no violation. It took
 ## What stands in the way
 
 - With 1.4 million flows a branch takes 4% of a core, so 47 of them saturate the four CPUs that they get on a machine. A conclusive `main-job-busy` needs more machines, or cheaper branches.
-- The busiest hub binds new flows late when it is short of CPU time. The simulator does not show that at these loads, so there is no expected failure.
+- The busiest hub binds new flows late when it is short of CPU time. That has no expected failure yet.
+- Simulated at 3,000 gateways (`a7bce1ad`, seed 101), `main-job-busy` has 334,964 violations of P6, where `3bbc3e38` had none. The first are new flows to `dc-midwest` in the cold start. After the busiest trunk fails,
+  an overload lasts 1.1 s, and rate limits cause nine tenths of the avoidable time. The hub's costs were recalibrated in between, but neither finding was traced.

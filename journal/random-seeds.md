@@ -104,3 +104,16 @@ At f894c6d8, 4 of 197 seeds had a violation. The later ones ran under the [narro
 | 1000799 | `routes` | The checker took a closed tunnel between two NATs for a connection | Fixed in the checker |
 
 The fix of [bug 543](bug-543-new-flow-after-direction-change.md) made a recovered default path need two round trips, which a flow late in its wait did not allow for. It now does.
+
+## 600 seeds after repair and clusters
+
+At `a7bce1ad`, 17 of the seeds 2000001 to 2000600 have a violation. None has been traced, so some may be known bugs or errors of the checker.
+
+| Promise | Seeds, less 2000000 |
+|---|---|
+| P4 | 226, 237, 242, 247, 364, 441, 522 |
+| P5 | 419, 522 |
+| P6 | 280 |
+| `service_affinity` | 204, 357 |
+| `availability` | 32, 359, 368, 588 |
+| `routes` | 32, 318, 599 |
