@@ -10,6 +10,8 @@ One machine with 32 cores holds about 850 real gateways, and one simulation of 1
 | Does the lab judge a run in which real machines are destroyed, cut off and powered down? | A dozen machines, as a rehearsal for the next row |
 | Does `combined-faults` keep the promises on 1,000 machines, with such faults? | 1,000 machines, most with one core, once |
 | Do 10,000 simulated gateways keep the promises through `main-job`, `futile-search` and `peering-failure`? | One machine for each run |
+| What does each change to routing gain alone at 3,000 simulated gateways, and what are the published figures of one commit? Together those runs take over 100 core-hours | One machine of 8 cores for each run or two |
+| Do real hubs still bind flows late after the fixes of that, in `main-job-busy` and in `combined-faults` with failing machines? | 70 to 100 machines of 8 cores; then as many small machines as can be had, once |
 
 ## The runs
 
