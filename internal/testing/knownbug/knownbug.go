@@ -13,7 +13,7 @@ type Reporter interface {
 func ExpectFailure(t Reporter, bugNumber int, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("bug %d did not occur: assert the correct behavior directly, and remove the bug from the known issues in README.md", bugNumber)
+		t.Errorf("bug %d did not occur: assert the correct behavior directly, and remove the bug from docs/known-issues.md and README.md", bugNumber)
 		return
 	}
 	t.Logf("expected failure, bug %d: %v", bugNumber, violation)
