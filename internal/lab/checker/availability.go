@@ -2,11 +2,13 @@ package checker
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -38,14 +40,21 @@ func (c *checker) checkAvailability(flow *flowLog) {
 // checkRequest checks the request at wait.Start. Its reply is the source's first among events. lastSite is 0 for a new flow.
 func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wait history.Interval, lastSite mesh.SiteID) {
 	c.countCheck(&c.Availability, wait.Start)
+	var decision *history.SiteFlowEvent
 	if index := slices.IndexFunc(events, func(event history.SiteFlowEvent) bool { return event.Site == flow.Source }); index >= 0 {
 		reply := events[index]
 		wait.End = min(wait.End, c.getEarliestTime(flow.Source, reply.Time))
 		if reply.Kind == history.FlowRefused && c.checkRefusal(flow, reply) {
 			return
 		}
+		if reply.HasPath() || reply.Kind == history.FlowRefused {
+			decision = &reply
+		}
 	}
-	if path, period, found := c.findOpenPath(flow, wait, wait.Start, lastSite); found {
+	getWaitTime := func(path mesh.Path) time.Duration {
+		return c.getSiteWaitTime(flow, path.Site, lastSite) + c.getDefaultOrderWaitTime(flow, wait, path, decision)
+	}
+	if path, period, found := c.findOpenPath(flow, wait, wait.Start, getWaitTime); found {
 		c.addFlowViolation(&c.Availability, period.End, flow.Source, flow, fmt.Sprintf(
 			"got no decision while [%s] delivered for %v from %v", c.model.FormatPath(flow.Source, path), period.Length(), period.Start))
 	}
@@ -60,7 +69,7 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 		return false
 	}
 	lookback := history.Interval{Start: max(window.Start-maxOpenTime-c.getTolerance()-1, 0), End: window.End}
-	path, period, found := c.findOpenPath(flow, lookback, window.End, 0)
+	path, period, found := c.findOpenPath(flow, lookback, window.End, func(mesh.Path) time.Duration { return maxDetectionTime })
 	if found {
 		c.addFlowViolation(&c.Availability, refusal.Time, flow.Source, flow, fmt.Sprintf(
 			"refused with reason %v although [%s] had delivered for at least %v",
@@ -69,11 +78,56 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 	return found
 }
 
-// findOpenPath returns a permitted path that both ends could use for long enough to
-// place flow on it, and that period, which is part of interval and ends no earlier than minEndTime.
-// If lastSite is not 0, a path to any other site must last at least failover_delay, because service_affinity forbids it until then.
+// getSiteWaitTime returns how long a request may wait while a path to site delivers, apart from round trips.
+// If lastSite is not 0, service_affinity forbids any other site for the service's failover_delay.
+func (c *checker) getSiteWaitTime(flow *flowLog, site, lastSite mesh.SiteID) time.Duration {
+	if service := flow.Destination.Service; service != 0 && lastSite != 0 && !c.model.Topology.IsSameSite(site, lastSite) {
+		return max(maxDetectionTime, c.model.Topology.Services[service-1].FailoverDelay)
+	}
+	return maxDetectionTime
+}
+
+// getDefaultOrderWaitTime returns how much longer P4 may have made a request wait, which got decision, or none if that is nil.
+// A flow that goes by the default order takes a path only once P3's check of each earlier tunnel has timed out.
+func (c *checker) getDefaultOrderWaitTime(flow *flowLog, wait history.Interval, path mesh.Path, decision *history.SiteFlowEvent) time.Duration {
+	if decision != nil {
+		if !decision.HasPath() || decision.Reason != mesh.ReasonDefaultPath {
+			return 0
+		}
+		path = decision.Path
+	}
+	for _, flowPolicy := range c.listAppliedPolicies(flow, wait) {
+		for _, site := range c.model.ListDestinationSites(flow.Destination) {
+			for tunnel := range c.listConfiguredTunnels(flow.Source, site) {
+				if c.isPermitted(flow.Source, tunnel, flowPolicy) && (path.IsRelayed() || c.isPreferred(flow.Source, tunnel, path, flowPolicy)) {
+					return maxDeliveryRoundTrip
+				}
+			}
+		}
+	}
+	return 0
+}
+
+// listConfiguredTunnels yields the tunnels from source to site that the inventory has, whether they deliver or not.
+func (c *checker) listConfiguredTunnels(source, site mesh.SiteID) iter.Seq[mesh.Path] {
+	return func(yield func(mesh.Path) bool) {
+		topology := c.model.Topology
+		for local := range mesh.UplinkIndex(len(topology.Site(source).Uplinks)) {
+			network := topology.GetCarrier(scenario.UplinkID{Site: source, Index: local}).Network
+			for remote := range mesh.UplinkIndex(len(topology.Site(site).Uplinks)) {
+				isReachable := topology.GetCarrier(scenario.UplinkID{Site: site, Index: remote}).Network == network
+				if isReachable && !yield(mesh.Path{Site: site, Local: local, Remote: remote}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findOpenPath returns a permitted path that both ends could use for longer than getWaitTime and the round
+// trips that open it, and that period, which is part of interval and ends no earlier than minEndTime.
 func (c *checker) findOpenPath(
-	flow *flowLog, interval history.Interval, minEndTime time.Duration, lastSite mesh.SiteID,
+	flow *flowLog, interval history.Interval, minEndTime time.Duration, getWaitTime func(mesh.Path) time.Duration,
 ) (mesh.Path, history.Interval, bool) {
 	for active := range c.listDecidingPeriods(flow.Source, interval) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
@@ -81,15 +135,11 @@ func (c *checker) findOpenPath(
 			if serving.Length() <= maxDetectionTime || serving.End < minEndTime {
 				continue
 			}
-			waitTime := maxDetectionTime
-			if service := flow.Destination.Service; service != 0 && lastSite != 0 && !c.model.Topology.IsSameSite(site, lastSite) {
-				waitTime = max(waitTime, c.model.Topology.Services[service-1].FailoverDelay)
-			}
 			for path, period := range c.listDeliveringPaths(flow, site, serving) {
 				// A destination that knows nothing of the flow has no reason to open its NAT.
 				period.Start = c.findOpenTime(flow.Source, path, period.Start)
 				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
-				if period.End >= minEndTime && period.Length() > waitTime+setupTime+c.getTolerance() {
+				if period.End >= minEndTime && period.Length() > getWaitTime(path)+setupTime+c.getTolerance() {
 					return path, period, true
 				}
 			}

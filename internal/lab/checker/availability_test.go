@@ -13,6 +13,11 @@ func TestAvailability(t *testing.T) {
 	placeAt := func(instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) { b.OpenFlow(20, 21).Place(instant, fixture.MPLSPath) }
 	}
+	placeByDefaultOrder := func(instant float64, path mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(20, 21).AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowPlaced, Path: path, Reason: mesh.ReasonDefaultPath})
+		}
+	}
 	refuseAt := func(instant float64, reason mesh.Reason) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
 			b.OpenFlow(instant-1, 90).AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowRefused, Reason: reason})
@@ -32,6 +37,9 @@ func TestAvailability(t *testing.T) {
 	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
 		"placed within 3 s and 4 round trips": {nil, placeAt(23.088), ""},
 		"placed 1 ms later":                   {nil, placeAt(23.089), undecided},
+		"second default path, 2.5 s later":    {nil, placeByDefaultOrder(25.588, fixture.ISPPath), ""},
+		"second default path, 1 ms more":      {nil, placeByDefaultOrder(25.589, fixture.ISPPath), undecided},
+		"first default path, 1 ms late":       {nil, placeByDefaultOrder(23.089, fixture.MPLSPath), undecided},
 		"never decided":                       {nil, func(b *fixture.Builder) { b.OpenFlow(20, 21) }, undecided},
 		"waits for a repair":                  {cutOffUntil("30s"), placeAt(33), ""},
 		"waits beyond a repair":               {cutOffUntil("30s"), placeAt(34), undecided},

@@ -66,7 +66,7 @@ func (c *checker) findAnsweringPeriod(source mesh.SiteID, path mesh.Path, interv
 }
 
 // findPreferredDefaultPath returns a tunnel that default_path orders before chosen, and that P3's check must have shown alive.
-// That check probes the candidates at once, so it must see each tunnel that was usable since the probes of chosen could be answered.
+// That check probes the candidates at once, so it must see each tunnel that has been usable since the destination could first answer.
 func (c *checker) findPreferredDefaultPath(flow *flowLog, chosen mesh.Path, window history.Interval) (mesh.Path, bool) {
 	policies, chosenRoute := c.listAppliedPolicies(flow, window), groundtruth.NewSymmetricRoute(flow.Source, chosen)
 	roundTrip := c.model.MeasureRoute(chosenRoute, window.End-1).Latency()
@@ -86,11 +86,41 @@ func (c *checker) findPreferredDefaultPath(flow *flowLog, chosen mesh.Path, wind
 		// A tunnel between two NATs that opens during the wait must leave time for one more probe.
 		probeTime := window.End - c.getTolerance() - maxProbeInterval - c.model.FindMaxLatency(route, window)
 		isOpen := c.isOpenBetweenNATs(flow.Source, path, period.Start) || c.isOpenBetweenNATs(flow.Source, path, probeTime)
-		if isOpen && c.holdsThroughout(route, period, isUsable) {
+		if !isOpen || !c.holdsThroughout(route, period, isUsable) {
+			continue
+		}
+		// Tracing every path is slow, and only needed now.
+		check := history.Interval{Start: c.findCheckStart(flow, window, period.Start), End: window.End}
+		if c.holdsThroughout(route, check, isUsable) && !c.outlastsCheck(flow.Source, path, check) {
 			return path, true
 		}
 	}
 	return mesh.Path{}, false
+}
+
+// findCheckStart returns the first time in window, and latestTime at the latest, from which a round trip on a permitted path to the destination
+// of flow could complete. P3's check may have begun then, and its requests on a tunnel that recovered later may have been lost.
+func (c *checker) findCheckStart(flow *flowLog, window history.Interval, latestTime time.Duration) time.Duration {
+	startTime := latestTime
+	for _, site := range c.model.ListDestinationSites(flow.Destination) {
+		for path := range c.listPermittedPaths(flow, site, window) {
+			route := newAlternativeRoute(flow.Source, path)
+			for _, span := range groundtruth.Trace(c.model, route, window, deliversNothing) {
+				span.Start = c.findDeliveryStart(flow.Source, path, span.Start)
+				if !span.Class && span.Length() >= c.model.MeasureRoute(route, span.Start).Latency() {
+					startTime = min(startTime, span.Start-c.getTolerance())
+				}
+			}
+		}
+	}
+	return startTime
+}
+
+// outlastsCheck reports whether check lasted for P3's longest round trip, and source's tunnel could not answer in that time
+// because it had to be opened first. That takes a signal, which may wait for a probe interval, and one more round trip.
+func (c *checker) outlastsCheck(source mesh.SiteID, tunnel mesh.Path, check history.Interval) bool {
+	roundTrip := c.model.FindMaxLatency(newAlternativeRoute(source, tunnel), check)
+	return check.Length() >= maxDeliveryRoundTrip && !c.isOpen(source, tunnel, check.Start) && maxProbeInterval+2*roundTrip > maxDeliveryRoundTrip
 }
 
 // isPreferred reports whether the default_path of flowPolicy orders source's tunnel before

@@ -55,6 +55,22 @@ func TestMeasurementAge(t *testing.T) {
 		return []string{"{action: degrade, trunk: {region: east, carrier: mpls}, " + fields + "}"}
 	}
 	placeOnSecondDefault := placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0)
+	placeAfterWait := func(requestTime float64, path mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlowTo(mesh.Destination{Site: path.Site}, "payment", requestTime, 90).
+				AddEvent(fixture.EastBranch, 30, history.FlowEvent{Kind: history.FlowPlaced, Path: path, Reason: mesh.ReasonDefaultPath})
+		}
+	}
+	failUntil := func(end, carrier string) string {
+		return "{at: 0s, for: " + end + ", action: fail, uplinks: {name: east-1, carrier: " + carrier + "}}"
+	}
+	cellularTunnel := mesh.Path{Site: fixture.WestBranch, Local: fixture.LTE, Remote: fixture.LTE}
+	delayTunnelIntoNAT := func(delay string) []string {
+		return []string{
+			"{action: fail, uplinks: {name: west-1, carrier: mpls}}", "{action: fail, uplinks: {name: west-1, carrier: isp}}",
+			"{action: degrade, uplinks: {name: east-1, carrier: isp}, delay: " + delay + "}",
+		}
+	}
 	placeAfterRestart := func(requestTime float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.ISPPath, 28.1, 90, 0)
@@ -97,6 +113,16 @@ func TestMeasurementAge(t *testing.T) {
 				Path: mesh.Path{Site: fixture.WestBranch, Local: fixture.LTE, Remote: fixture.LTE},
 			})
 		}, "prefers [east-1/isp > west-1/lte]"},
+		"slow tunnel into a closed NAT, whole check": {delayTunnelIntoNAT("1s"), placeAfterWait(27.4, cellularTunnel), ""},
+		"slow tunnel into a closed NAT, short check": {delayTunnelIntoNAT("1s"), placeAfterWait(27.6, cellularTunnel), "default_path prefers"},
+		"fast tunnel into a closed NAT, whole check": {delayTunnelIntoNAT("300ms"), placeAfterWait(27.4, cellularTunnel), "default_path prefers"},
+		"two tunnels recover during the check": {
+			[]string{failUntil("29s", "mpls"), failUntil("29s", "isp")}, placeAfterWait(27, fixture.ISPPath), "",
+		},
+		"all tunnels recover during the wait": {
+			[]string{failUntil("29s", "mpls"), failUntil("29s", "isp"), failUntil("29s", "lte")}, placeAfterWait(27, fixture.ISPPath),
+			"default_path prefers",
+		},
 		"over twice as slow, after a wait": {degradeMPLS("delay: 100ms"), func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.ISPPath, 29, 90, 0)
 			b.OpenFlow(29, 90).AddEvent(fixture.EastBranch, 30,
