@@ -38,11 +38,11 @@ func TestEachRecoveryDoesNotRestartWaitForPreferredDefaultPath(t *testing.T) {
 	f := newFixture(t)
 	failUplinks(f.target, mpls, isp, lte)
 	id := f.requestFlow(toTarget, 0)
-	f.RunFor(2 * time.Second) // The wait for a slow path then ends before that for a recovering one.
+	f.RunFor(2 * time.Second)
 	failUplinks(f.target, mpls, isp)
 	f.waitUntil(2*time.Second, "an answer", f.source.Prober().FindPeer(toTarget.Site).IsReachable)
 	f.RunFor(600 * time.Millisecond)
 	failUplinks(f.target, mpls)
-	f.RunFor(600 * time.Millisecond)
+	f.RunFor(mesh.MaxRoundTripAge - 550*time.Millisecond) // until one tick after P3's check, which began with the first answer
 	f.expectDecision(id, isp, mesh.ReasonDefaultPath)
 }

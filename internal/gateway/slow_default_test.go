@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // placeBesideSlowDefaultPath returns the uplink of the first flow to a site whose mpls uplink adds delay in each direction.
@@ -85,8 +83,8 @@ func TestFirstFlowLeavesADefaultPathThatHasAnsweredAndFails(t *testing.T) {
 	f.waitUntil(time.Second, "a path that delivers", func() bool { return f.decisions[id].Path.Local == lte })
 }
 
-// The tunnels begin to deliver 1 s after the request, which is too late for a round trip on the preferred one.
-func TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate(t *testing.T) {
+// A relay answers at once. The tunnels begin to deliver 1 s later, so P3's check shows only the fast one alive.
+func TestFirstFlowTakesTheFirstDefaultPathThatAnswersDuringTheCheck(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.target.Impairments[mpls] = addDelay(1220 * time.Millisecond)
@@ -95,12 +93,12 @@ func TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate(t *testing.
 	id := f.requestFlow(toTarget, 0)
 	f.RunFor(time.Second)
 	f.source.IsCutOffFrom = nil
-	f.waitUntil(5*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
-	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
+	f.waitUntil(2500*time.Millisecond, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	f.expectDecision(id, isp, mesh.ReasonDefaultPath)
 }
 
 // The site returns 2 s after the request, and the preferred tunnel then needs 2 s for a round trip.
-func TestFlowThatWaitsForItsSiteIsExpectedToPassOverASlowDefaultPath(t *testing.T) {
+func TestFlowThatWaitsForItsSiteAlsoWaitsForASlowDefaultPath(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.openSettledFlow(toTarget, "default")
@@ -111,7 +109,7 @@ func TestFlowThatWaitsForItsSiteIsExpectedToPassOverASlowDefaultPath(t *testing.
 	f.RunFor(2 * time.Second)
 	failUplinks(f.target)
 	f.waitUntil(4*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
-	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
+	f.expectDecision(id, mpls, mesh.ReasonDefaultPath)
 }
 
 // The site first answers on a tunnel that the policy forbids. Two permitted ones recover together, and the later entry answers first.
@@ -131,8 +129,8 @@ func TestFlowTakesADefaultPathThatRecoversWithAnotherLateInItsWait(t *testing.T)
 	f.expectDecision(id, isp, mesh.ReasonDefaultPath)
 }
 
-// Two uplinks recover together just before the wait ends, and the preferred one answers after it.
-func TestFirstFlowIsExpectedToPassOverADefaultPathThatHasJustRecovered(t *testing.T) {
+// Two uplinks recover together just before P3's check ends, and the preferred one answers after it.
+func TestFirstFlowTakesADefaultPathThatAnswersAtTheEndOfTheCheck(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.openSettledFlow(toTarget, "default")
@@ -144,10 +142,9 @@ func TestFirstFlowIsExpectedToPassOverADefaultPathThatHasJustRecovered(t *testin
 	f.RunFor(2500 * time.Millisecond)
 	failUplinks(f.target)
 	f.waitUntil(time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
-	if remote := f.decisions[id].Path.Remote; remote == lte {
-		t.Fatalf("the flow is on uplink %d, expected one that has recovered", remote)
+	if remote := f.decisions[id].Path.Remote; remote != isp {
+		t.Errorf("the flow is on uplink %d, expected %d, the first that has answered", remote, isp)
 	}
-	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
 }
 
 // The flow waits for its dead default path. Meanwhile the tunnels that have answered go down briefly, and answer again.
@@ -169,7 +166,7 @@ func TestShortOutageOfAlternativeDoesNotRestartTheWaitForTheDefaultPath(t *testi
 }
 
 // The search gets its first answer late, and no tunnel ever answers. The flow cannot tell that from a site that has just returned.
-func TestFlowWhoseRelayIsFoundLateIsPlacedInTime(t *testing.T) {
+func TestFlowWhoseRelayIsFoundLateWaitsForOneCheckOfItsTunnels(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
@@ -178,11 +175,5 @@ func TestFlowWhoseRelayIsFoundLateIsPlacedInTime(t *testing.T) {
 	f.target.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{dropEarlyPackets, dropEarlyPackets, dropEarlyPackets}
 	id := f.requestFlow(toTarget, 0)
 	f.waitUntil(4*time.Second, "a round trip", func() bool { return f.source.Prober().FindPeer(toTarget.Site).IsReachable() })
-	answerTime := f.Now
-	f.waitUntil(3*time.Second, "a decision", func() bool { return f.decisions[id].Path.IsRelayed() })
-	var violation error
-	if deadline := max(requestTime.Add(3*time.Second), answerTime.Add(200*time.Millisecond)); f.Now > deadline {
-		violation = fmt.Errorf("placed %v after the request and %v after the first answer", f.Now.Sub(requestTime), f.Now.Sub(answerTime))
-	}
-	knownbug.ExpectFailure(t, 921, violation)
+	f.waitUntil(mesh.MaxRoundTripAge+50*time.Millisecond, "a relayed path", func() bool { return f.decisions[id].Path.IsRelayed() })
 }

@@ -169,6 +169,9 @@ func (p *Shard) recordRoundTrip(now mesh.Time, monitor *Monitor, echoTime mesh.T
 	} else if latestSendTime > monitor.unacknowledgedTime {
 		monitor.unacknowledgedTime = monitor.lastSendTime
 	}
+	if monitor.MeasuredTime(now) == 0 {
+		monitor.measuredTime = now
+	}
 	wasTesting, previous := monitor.isTesting(), monitor.state
 	monitor.recordRoundTrip(echoTime, latestSendTime)
 	p.handleTransition(now, monitor, previous)

@@ -58,6 +58,7 @@ type Monitor struct {
 	outageOnsetTime      mesh.Time // getOnsetTime at that time
 	outageEndTime        mesh.Time
 	recoveryTime         mesh.Time // see RecoveryTime
+	measuredTime         mesh.Time // see MeasuredTime
 
 	sequenceNumber uint16 // of the latest probe sent
 	replyCount     uint8  // see claimReply
@@ -115,6 +116,14 @@ func (m *Monitor) LastRoundTripTime() mesh.Time {
 		return 0
 	}
 	return m.lastRoundTripTime.Add(wire.TimestampResolution)
+}
+
+// MeasuredTime returns since when the window has held a round trip on the path without interruption, or 0 if it holds none.
+func (m *Monitor) MeasuredTime(now mesh.Time) mesh.Time {
+	if now.Sub(m.lastRoundTripTime) >= estimator.WindowDuration {
+		return 0
+	}
+	return m.measuredTime
 }
 
 // AnswerTime returns LastRoundTripTime plus the time for which the peer held that probe.

@@ -1,6 +1,8 @@
 package selector
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -11,12 +13,9 @@ import (
 const NoDefaultRank = 1 << 20
 
 const (
-	// defaultOrderTimeout, plus the timeout of the path that has answered, is how long a flow waits for a preferred one. It covers a hole punch.
-	defaultOrderTimeout = time.Second
-	// maxDefaultOrderTimeout bounds that.
-	maxDefaultOrderTimeout = 2 * time.Second
-	// maxSlowPathWait bounds a longer wait, from the flow's request. Any path may have delivered since then, and 3 s later the flow must have one.
-	maxSlowPathWait = 2900 * time.Millisecond
+	// repairTimeout is how long P3's check waits for a tunnel whose link has already left requests unanswered for mesh.MaxRoundTripAge.
+	// The link may just have been repaired.
+	repairTimeout = 750 * time.Millisecond
 	// expiryMargin is the default interval between two attempts to place a flow.
 	expiryMargin = 50 * time.Millisecond
 )
@@ -47,83 +46,64 @@ func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
 	return ComputeDefaultRank(flowPolicy, path)
 }
 
-// extendForRecoveries returns deadline, or the later time by which the tested paths other
-// than best that recovered before it have had a second round trip, which confirms their recovery.
-func extendForRecoveries(deadline mesh.Time, tested []*PathState, best *PathState) mesh.Time {
-	extended := deadline
-	for _, path := range tested {
-		if path != best && path.Liveness == LivenessUp && path.RecoveryTime != 0 && path.RecoveryTime <= deadline {
-			extended = max(extended, path.RecoveryTime.Add(min(path.Timeout, searchTimeout)))
+// defaultCheck is P3's check of the paths to a destination that had no fresh measurement when a flow arrived.
+//
+// Until its answer arrives, a slow tunnel looks like a dead one. So the check passes over a tunnel only once
+// requests on it have been unanswered for mesh.MaxRoundTripAge, which is the longest round trip that P3 accepts.
+type defaultCheck struct {
+	// startTime is that of the first answer on a permitted path. Earlier requests may have lacked a session, or a destination that runs.
+	startTime mesh.Time
+	// followsOutage is true if that answer ended an outage, which then explains the silence of every link too.
+	followsOutage bool
+}
+
+// newDefaultCheck returns the check of a flow for which at least one path is ready.
+func newDefaultCheck(request *Request) defaultCheck {
+	check := defaultCheck{startTime: mesh.Never}
+	for index := range request.Paths {
+		path := &request.Paths[index]
+		if path.MeasuredTime != 0 && path.MeasuredTime < check.startTime && path.IsPermittedBy(request.Policy) {
+			check = defaultCheck{startTime: path.MeasuredTime, followsOutage: path.RecoveryTime >= request.FirstAnswerTime}
 		}
 	}
-	return extended
+	check.startTime = max(check.startTime, request.FirstAnswerTime)
+	return check
+}
+
+// getDeadline returns when the check has shown that path is not alive, unless it answers before.
+func (c defaultCheck) getDeadline(path *PathState) mesh.Time {
+	if path.IsUplinkSilent && !c.followsOutage && path.UplinkSilenceTime < c.startTime {
+		return max(path.UplinkSilenceTime.Add(mesh.MaxRoundTripAge), c.startTime.Add(repairTimeout))
+	}
+	return c.startTime.Add(mesh.MaxRoundTripAge)
 }
 
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
-// arrived (P4): it takes the first path in default order that its test shows alive.
+// arrived (P4): it takes the first path in default order that P3's check shows alive.
 func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, request *Request) *Plan {
-	bestIndex, bestRank, recoveryTime := 0, NoDefaultRank, mesh.Never
-	for index := range ranked.candidates {
-		recoveryTime = min(recoveryTime, ranked.candidates[index].RecoveryTime)
-		if rank := rankUndrainedFirst(ranked.policy, ranked.candidates[index].PathState); rank < bestRank {
-			bestIndex, bestRank = index, rank
-		}
+	compareRanks := func(a, b *PathState) int {
+		return cmp.Compare(rankUndrainedFirst(ranked.policy, a), rankUndrainedFirst(ranked.policy, b))
 	}
-	best, isWaiting, mayBeSlow := ranked.candidates[bestIndex].PathState, false, false
-	chosen, hasRecovered := best, best.RecoveryTime >= request.FirstAnswerTime
-	firstAnswerTime := max(request.FirstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
-	lastWaitTime := now.Add(maxSlowPathWait - request.Age)
-	// No timeout tells a slow tunnel from a dead one before the longest round trip that P3 accepts.
-	slowPathDeadline := min(firstAnswerTime.Add(mesh.MaxRoundTripAge), lastWaitTime)
+	firstReady := slices.MinFunc(ranked.candidates, func(a, b Candidate) int { return compareRanks(a.PathState, b.PathState) }).PathState
+	check, chosen, deadline := newDefaultCheck(request), firstReady, now
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
-		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
+		if compareRanks(preferred, firstReady) >= 0 {
 			continue
 		}
-		switch {
-		case now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
-			plan.Tests, isWaiting = append(plan.Tests, preferred), true
-			// P3's check has shown it alive, and a step in delay explains LivenessDown too. But a flow cannot leave a silent site at once.
-			mayDeliver := preferred.Liveness < LivenessDown || preferred.Liveness == LivenessDown && preferred.Path.Site == best.Path.Site
-			if mayDeliver && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
-				chosen = preferred
-			}
-		// An uplink that has just become slow is silent for a round trip, and so is a slow one after an outage of all.
-		case now < slowPathDeadline && (!preferred.IsUplinkSilent || hasRecovered || now.Sub(preferred.UplinkSilenceTime) < mesh.MaxRoundTripAge):
-			plan.Tests, isWaiting, mayBeSlow = append(plan.Tests, preferred), true, true
-		// A path that is down gets one more request, because whatever let the other path answer may have repaired it too.
-		case preferred.Liveness < LivenessDown || preferred.LastTestTime < firstAnswerTime:
-			plan.Tests, isWaiting = append(plan.Tests, preferred), true
-		// The tunnels to a site that has returned reopen one after another, and lose the first requests.
-		case hasRecovered && now.Sub(firstAnswerTime) < defaultOrderTimeout:
-			plan.Tests, isWaiting = append(plan.Tests, preferred), true
-		// Its timeout counts from the answer to a request that is no older, so that a stalled peer is not taken for a dead path.
-		case best.LastRoundTripTime <= preferred.LastTestTime:
-			plan.Tests, isWaiting = append(plan.Tests, best), true
-		// Its timeout was a guess.
-		case preferred.LastRoundTripTime == 0 && !preferred.IsUplinkSilent:
-			isWaiting = true
-		default: // It may be slower than the path that answered.
-			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
+		plan.Tests, deadline = append(plan.Tests, preferred), max(deadline, check.getDeadline(preferred))
+		// A step in delay since its answer explains LivenessDown too. But a flow cannot leave a silent site at once.
+		mayDeliver := preferred.Liveness < LivenessDown || preferred.Liveness == LivenessDown && preferred.Path.Site == firstReady.Path.Site
+		if mayDeliver && now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge && compareRanks(preferred, chosen) < 0 {
+			chosen = preferred
 		}
 	}
-	// The site may have been reachable since its first answer, so a later recovery extends the wait only up to lastWaitTime.
-	orderTimeout := min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)
-	deadline := max(request.FirstAnswerTime.Add(orderTimeout), min(firstAnswerTime.Add(orderTimeout), lastWaitTime))
-	// The tunnels to a site answer within moments of each other, however long the flow has waited for the first.
-	deadline = max(deadline, firstAnswerTime.Add(betterPathTimeout))
-	if hasRecovered { // A preferred tunnel may have recovered with it, and be slower or lack the budget for a test.
-		deadline = max(deadline, firstAnswerTime.Add(retestInterval+min(best.Timeout, searchTimeout)))
-	}
-	if mayBeSlow {
-		deadline = max(deadline, slowPathDeadline)
-	}
-	deadline = extendForRecoveries(deadline, plan.Tests, best)
-	// A flow without a ready path is refused after its timeout, and a very slow path is ready only briefly.
-	isLastChance := request.Age > maxSlowPathWait && now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge-expiryMargin
-	if isWaiting && !request.IsOverdue && !isLastChance && now < deadline {
-		if now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge/2 { // It must still be ready at the deadline.
-			plan.Tests = append(plan.Tests, best)
+	// The round trip of a very slow path expires before another can complete. The requests that left with it have had as long.
+	roundTripAge := now.Sub(firstReady.LastRoundTripTime)
+	isExpiring := roundTripAge > mesh.MaxRoundTripAge-expiryMargin && request.WaitTime > mesh.MaxFailoverTime
+	if now < deadline && !request.IsOverdue && !isExpiring {
+		if roundTripAge > mesh.MaxRoundTripAge/2 { // It must still be ready at the deadline.
+			plan.Tests = append(plan.Tests, firstReady)
 		}
 		plan.RetryTime = deadline
 		return plan

@@ -17,8 +17,6 @@ type Request struct {
 	// Paths lead to the sites that may take the flow.
 	Paths    []PathState
 	WaitTime time.Duration
-	// Age includes the time in which the gateway could not probe or decide, which WaitTime omits.
-	Age time.Duration
 	// FirstAnswerTime is 0 if those sites had fresh measurements when the flow arrived. Otherwise it is when one first answered.
 	FirstAnswerTime mesh.Time
 	// IsOverdue means that the flow may wait no longer for a better path than one that is ready.

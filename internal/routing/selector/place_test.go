@@ -90,61 +90,51 @@ func TestOnlyAPlacementWithoutADrawIsRepeatable(t *testing.T) {
 func withSilentUplink(s *selector.PathState) { s.IsUplinkSilent = true }
 
 func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
-	withTestAge := func(age time.Duration) option {
-		return func(s *selector.PathState) { s.LastTestTime = subtractAge(age) }
+	withSilenceAge := func(age time.Duration) option {
+		return func(s *selector.PathState) { s.IsUplinkSilent, s.UplinkSilenceTime = true, subtractAge(age) }
 	}
-	unknown := withLiveness(selector.LivenessUnknown)
+	withMeasuredAge := func(age time.Duration) option {
+		return func(s *selector.PathState) { s.MeasuredTime = subtractAge(age) }
+	}
+	withRecovery := func(s *selector.PathState) { s.RecoveryTime = s.MeasuredTime }
+	unknown, late := withLiveness(selector.LivenessUnknown), withLiveness(selector.LivenessSuspect)
+	waits := outcome{tests: []mesh.Path{isp}}
+	takes := func(path mesh.Path) outcome {
+		return outcome{reason: mesh.ReasonDefaultPath, target: path, tests: []mesh.Path{isp}}
+	}
+	const justBeforeLimit = mesh.MaxRoundTripAge - time.Millisecond
 	for name, testCase := range map[string]struct {
 		firstAnswerAge time.Duration
-		paths          paths
+		second         []option // of mpls, which has answered since the first answer
+		first          selector.PathState
 		expected       outcome
 	}{
-		"order before cost":             {0, paths{newPath(mpls, 10), newPath(isp, 400)}, outcome{reason: mesh.ReasonDefaultPath, target: isp}},
-		"first choice has not answered": {0, paths{newPath(mpls, 10), newPath(isp, 0, unknown)}, outcome{tests: []mesh.Path{isp}}},
-		"first choice is drained": {
-			0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls},
-		},
-		"first choice may be slow": {
-			2400 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(time.Second/2))}, outcome{tests: []mesh.Path{isp}},
-		},
-		"first choice never answers": {
-			mesh.MaxRoundTripAge, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
-			outcome{reason: mesh.ReasonDefaultPath, target: mpls, tests: []mesh.Path{isp}},
-		},
+		"order before cost":             {0, nil, newPath(isp, 400), outcome{reason: mesh.ReasonDefaultPath, target: isp}},
+		"first choice is drained":       {0, nil, newPath(isp, 10, withDrain), outcome{reason: mesh.ReasonDefaultPath, target: mpls}},
+		"first choice has not answered": {0, nil, newPath(isp, 0, unknown), waits},
+		"first choice may be slow":      {justBeforeLimit, nil, newPath(isp, 0, withDown), waits},
+		"first choice never answers":    {mesh.MaxRoundTripAge, nil, newPath(isp, 0, unknown), takes(mpls)},
 		"first choice answered, and is late since": {
-			1500 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 10, withLiveness(selector.LivenessSuspect), withRoundTripAge(time.Second))},
-			outcome{reason: mesh.ReasonDefaultPath, target: isp, tests: []mesh.Path{isp}},
+			mesh.MaxRoundTripAge, nil, newPath(isp, 10, late, withRoundTripAge(time.Second)), takes(isp),
 		},
-		"first choice was down before the first answer": {
-			time.Second, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(2*time.Second))}, outcome{tests: []mesh.Path{isp}},
+		"first choice answered, and has failed since": {
+			mesh.MaxRoundTripAge, nil, newPath(isp, 10, withLiveness(selector.LivenessFailed), withRoundTripAge(2*time.Second)), takes(mpls),
 		},
-		"first choice is on a silent uplink, and timed out after a later request was answered": {
-			time.Second, paths{
-				newPath(mpls, 10, withRoundTripAge(400*time.Millisecond)),
-				newPath(isp, 0, withDown, withTestAge(time.Second/2), withSilentUplink),
-			},
-			outcome{reason: mesh.ReasonDefaultPath, target: mpls},
+		"only a forbidden path answered at first": {3 * time.Second, []option{withMeasuredAge(justBeforeLimit)}, newPath(isp, 0, withDown), waits},
+		"second choice would expire during the wait": {
+			2 * time.Second, []option{withRoundTripAge(2 * time.Second)}, newPath(isp, 0, withDown), outcome{tests: []mesh.Path{isp, mpls}},
 		},
-		"first choice was down, and may be twice as slow": {
-			120 * time.Millisecond, paths{
-				newPath(mpls, 10, withRoundTripAge(60*time.Millisecond), func(s *selector.PathState) { s.Timeout = 30 * time.Millisecond }),
-				newPath(isp, 0, withDown, withTestAge(100*time.Millisecond), withSilentUplink),
-			},
-			outcome{},
-		},
-		"first choice is tested again while the site's tunnels reopen": {
-			2 * time.Second, paths{
-				newPath(mpls, 10, func(s *selector.PathState) { s.RecoveryTime = subtractAge(time.Second / 2) }),
-				newPath(isp, 0, withDown, withTestAge(400*time.Millisecond)),
-			},
-			outcome{tests: []mesh.Path{isp}},
-		},
-		"peer may have stalled since its answer": {
-			time.Second, paths{newPath(mpls, 10, withRoundTripAge(time.Second)), newPath(isp, 0, withDown, withTestAge(time.Second/2), withSilentUplink)},
-			outcome{tests: []mesh.Path{mpls}},
+		"long silent uplink may have been repaired": {749 * time.Millisecond, nil, newPath(isp, 0, withDown, withSilenceAge(time.Minute)), waits},
+		"long silent uplink stays silent":           {750 * time.Millisecond, nil, newPath(isp, 0, withDown, withSilenceAge(time.Minute)), takes(mpls)},
+		"silent uplink may have become slow":        {time.Second, nil, newPath(isp, 0, withDown, withSilenceAge(justBeforeLimit)), waits},
+		"uplink was silent with the whole site": {
+			justBeforeLimit, []option{withRecovery}, newPath(isp, 0, withDown, withSilenceAge(time.Minute)), waits,
 		},
 	} {
-		request := selector.Request{Policy: broadbandFirst, Paths: testCase.paths, FirstAnswerTime: subtractAge(testCase.firstAnswerAge)}
+		second := newPath(mpls, 10, append([]option{withMeasuredAge(testCase.firstAnswerAge)}, testCase.second...)...)
+		request := selector.Request{
+			Policy: broadbandFirst, Paths: paths{second, testCase.first}, FirstAnswerTime: subtractAge(testCase.firstAnswerAge), WaitTime: 4 * time.Second,
+		}
 		expectOutcome(t, name, newPlanner().Place(now, request), testCase.expected)
 	}
 }
@@ -165,9 +155,11 @@ func TestDefaultRankOrdersByRelayThenTransportThenUplink(t *testing.T) {
 
 func TestLateFlowDoesNotWaitUntilItsOnlyRoundTripHasExpired(t *testing.T) {
 	for age, expected := range map[time.Duration]mesh.Reason{2 * time.Second: mesh.ReasonPending, 2490 * time.Millisecond: mesh.ReasonDefaultPath} {
+		answered := newPath(mpls, 10, withRoundTripAge(age))
+		answered.MeasuredTime = now
 		request := selector.Request{
-			Policy: broadbandFirst, Paths: paths{newPath(mpls, 10, withRoundTripAge(age)), newPath(isp, 0, withDown)},
-			FirstAnswerTime: now, WaitTime: 5 * time.Second, Age: 5 * time.Second,
+			Policy: broadbandFirst, Paths: paths{answered, newPath(isp, 0, withDown)},
+			FirstAnswerTime: now, WaitTime: 5 * time.Second,
 		}
 		if plan := newPlanner().Place(now, request); plan.Reason != expected {
 			t.Errorf("reason %v with a round trip of age %v, expected %v", plan.Reason, age, expected)

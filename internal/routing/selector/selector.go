@@ -61,6 +61,7 @@ type PathState struct {
 
 	LastRoundTripTime mesh.Time // its start
 	AnswerTime        mesh.Time // the remote site had read every request that was sent before it
+	MeasuredTime      mesh.Time // since when the window has held a round trip without interruption, or 0
 	LastArrivalTime   mesh.Time
 	LastTestTime      mesh.Time
 	RecoveryTime      mesh.Time     // the end of its latest outage, or 0

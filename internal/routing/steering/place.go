@@ -40,7 +40,6 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	request := selector.Request{
 		Policy: flowPolicy, WaitTime: s.prober.ProbingDuration(now, startTime), FirstAnswerTime: s.findFirstAnswerTime(now, sites, startTime),
 	}
-	request.Age = now.Sub(requestTime)
 	request.IsOverdue = request.WaitTime+s.prober.TickInterval() > maxPlacementTime // The next tick is the next attempt.
 	if request.FirstAnswerTime != 0 {
 		s.testPreferredTunnels(now, sites, flowPolicy, requestTime)

@@ -21,6 +21,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		LastRoundTripTime: monitor.LastRoundTripTime(), AnswerTime: monitor.AnswerTime(),
 		LastArrivalTime: monitor.LastArrivalTime(), LastTestTime: monitor.LastTestTime(),
 		RecoveryTime:      monitor.RecoveryTime(),
+		MeasuredTime:      monitor.MeasuredTime(now),
 		StallDuration:     monitor.StallDuration(),
 		UplinkSilenceTime: groups.SilenceTime,
 		Timeout:           monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
