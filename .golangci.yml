@@ -50,7 +50,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -62,7 +62,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -77,7 +77,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -91,7 +91,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -106,7 +106,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -121,7 +121,7 @@ linters:
             - "**/internal/query/**"
             - "!$test"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -135,7 +135,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -156,7 +156,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in CONTRIBUTING.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units

@@ -1,4 +1,4 @@
-// Command audit checks Pathmesh's promises from the outside (docs/promises.md).
+// Command audit checks Pathmesh's promises from the outside (docs/lab/audit.md).
 //
 // It starts real gateways with "pathmesh-lab up", opens flows and submits edits through the public
 // client while it injects seeded faults with "pathmesh-lab fault", and then checks the record of

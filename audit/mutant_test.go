@@ -15,7 +15,7 @@ import (
 // maxMutantSeeds allows for a short schedule that lacks the situation in which a mutant misbehaves.
 const maxMutantSeeds = 4
 
-var runsMutants = flag.Bool("mutants", false, "audit the deliberately broken gateway builds; see docs/promises.md")
+var runsMutants = flag.Bool("mutants", false, "audit the deliberately broken gateway builds; see docs/lab/audit.md")
 
 // mutant is a gateway in which one string of one file under internal/ is replaced.
 type mutant struct {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// check names one row of docs/promises.md.
+// check names one check of docs/lab/audit.md.
 type check string
 
 const (

@@ -10,7 +10,7 @@ and outside its dwell time a flow may move on suspicion.
 
 ## Design
 
-[The deadline](../docs/design/measurement.md#the-deadline) has the rules. `down` is a quick suspicion; `failed` needs the deadline and 20 requests that timed out; every wait is a reserve before the deadline.
+[The deadline](../docs/design/failover.md#the-deadline) has the rules. `down` is a quick suspicion; `failed` needs the deadline and 20 requests that timed out; every wait is a reserve before the deadline.
 A standby can start its copies on `down` or earlier, and silence in the data stream can start a test, without a change to the deadline, which depends only on the last delivery.
 
 | Question | Choice | Rejected |

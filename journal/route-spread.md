@@ -21,7 +21,7 @@ In virtual time such a peer has the withdrawal within 30 ms, at a one-way delay 
 
 ## `BenchmarkMesh` with 100,000 routes at `80723f85`
 
-With 300 gateways the times equal those of [3,000](../docs/design/routes.md#cost) or are lower: 50 ms at sites with flows, 460 ms everywhere, 610 ms to heal, and 7.1 MB.
+With 300 gateways the times equal those of [3,000](../docs/performance.md#routes) or are lower: 50 ms at sites with flows, 460 ms everywhere, 610 ms to heal, and 7.1 MB.
 For 100 changes a second at one site it reports 13.0 kbit/s there, against a target of 10, and 7.5 with 150 gateways, as at `f894c6d8`.
 The benchmark subtracts an earlier idle rate, and that rate drifts: with 300 gateways it was 6.4 kbit/s higher in the next 5 s, without any change, while the branch sent more to the dead replicas and the relays.
 The route messages themselves were 3,415 bytes in 12 updates and their acknowledgements, which is about 7.6 kbit/s with headers.

@@ -1,6 +1,6 @@
 # Standbys
 
-[The design page](../docs/design/standby.md) has the rules. All figures are simulated unless they say otherwise.
+[The design page](../docs/design/redundancy.md#standbys) has the rules. All figures are simulated unless they say otherwise.
 
 ## Result
 

@@ -159,7 +159,7 @@ bin/pathmesh-lab run main-job --seed 101 --scale 0.225 --output out    # or 0.1
 ### What stood in the way
 
 Timers do, and computation does not: at 310, gateways compute for 2% of a trunk's failover and sleep for over 90%. They detect it in 0.2 s, which is 4 to 5 times the limit.
-Flows that are not critical then wait until about 2 s, because a filling queue [looks the same](../docs/design/measurement.md#a-failover). On one machine the shared disk comes next: every gateway syncs every version.
+Flows that are not critical then wait until about 2 s, because a filling queue [looks the same](../docs/design/failover.md#an-example). On one machine the shared disk comes next: every gateway syncs every version.
 
 The fixes since `a5dadaf` have a cost (real, 310, alternating, two valid runs of three for each). Half of the gateways have moved their other flows off the trunk after 1.5 s instead of 0.5 to 0.6 s.
 After the busiest trunk fails, the p99 of all flows' recovery is 5.4 to 5.5 s instead of 1.9 s, although the last move is no later; that was not traced. The median open takes 1.9 to 2.3 ms instead of 0.5,
