@@ -64,7 +64,8 @@ func BenchmarkHub(b *testing.B) {
 		disturb func(b *testing.B)
 	}{
 		{"steady", func(*testing.B) {}}, {"pause", h.pauseHub}, {"restart", h.restartHub}, {"starvation", h.starveHub},
-		{"capacity", h.measureCapacity}, {"flood", h.floodHub}, {"churn", h.churnFlows}, {"churn-restart", h.restartHubUnderChurn},
+		{"capacity", h.measureCapacity}, {"flood", h.floodHub}, {"churn", h.churnFlows}, {"burst", h.openBurst},
+		{"churn-restart", h.restartHubUnderChurn},
 		{"trunk-failure", h.failTrunk}, {"relaying", h.startRelaying}, {"busy-trunk-failure", h.failTrunkUnderChurn},
 	} {
 		b.Run(fmt.Sprintf("peers=%d/cores=%d/%s", *hubPeerCount, len(hubCPUs), phase.name), func(b *testing.B) {

@@ -160,3 +160,17 @@ func appendBindingDelays(delays []time.Duration, events []*pathmeshv1.FlowEvent,
 	}
 	return delays
 }
+
+// openBurst makes the peers open burstFlowCount flows within one second, as they do when main-job-busy starts.
+func (h *hubBenchmark) openBurst(b *testing.B) {
+	const burstFlowCount = 480_000
+	var burst sync.WaitGroup
+	defer burst.Wait()
+	burst.Go(func() {
+		time.Sleep(time.Second) // The client connects meanwhile.
+		h.setFlowRate(burstFlowCount / float64(*hubPeerCount))
+		time.Sleep(time.Second + time.Second/8)
+		h.setFlowRate(0)
+	})
+	h.reportBindings(b, phaseDuration, phaseDuration)
+}

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,11 +19,21 @@ const userLifetime = time.Minute
 type routeUsers struct {
 	current, previous map[rib.Route]map[mesh.SiteID]struct{}
 	rotationTime      mesh.Time
+	// lastUse is already in current. A peer's flows arrive in series, mostly for one address, so that saves most lookups.
+	lastUse addressUse
+}
+
+// addressUse is a peer's flow to a local address, with the routes that applied.
+type addressUse struct {
+	routes  *rib.Table
+	address netip.Addr
+	segment mesh.SegmentID
+	peer    mesh.SiteID
 }
 
 func (u *routeUsers) expireUsers(now mesh.Time) {
 	if now >= u.rotationTime {
-		u.current, u.previous, u.rotationTime = nil, u.current, now.Add(userLifetime)
+		*u = routeUsers{previous: u.current, rotationTime: now.Add(userLifetime)}
 	}
 }
 
@@ -31,8 +42,13 @@ func (s *Speaker) RecordInboundFlow(peer mesh.SiteID, key *mesh.ConnectionKey) {
 	if s.origin.segments[key.Segment] == nil {
 		return
 	}
-	prefix, _ := s.options.RIB.Table(key.Segment).FindRoute(key.LocalEndpoint().Addr())
-	route, u := rib.Route{Prefix: prefix, Segment: key.Segment}, &s.users
+	use, u := addressUse{s.options.RIB.Table(key.Segment), key.LocalEndpoint().Addr(), key.Segment, peer}, &s.users
+	if use == u.lastUse {
+		return
+	}
+	u.lastUse = use
+	prefix, _ := use.routes.FindRoute(use.address)
+	route := rib.Route{Prefix: prefix, Segment: key.Segment}
 	if u.current == nil {
 		u.current = map[rib.Route]map[mesh.SiteID]struct{}{}
 	}

@@ -146,7 +146,7 @@ func (t *Table) handleJoin(now mesh.Time, group *Group, member *pathgroup.Member
 }
 
 func (t *Table) checkOwnership(now mesh.Time, inbound *Flow) {
-	if !inbound.tuple.IsZero() && t.findOpenFlow(inbound.tuple) != inbound {
+	if t.pending.byTuple[inbound.tuple] != nil || t.groups.HasOwnedTuple(mesh.ConnectionKey(inbound.tuple)) {
 		t.addArrival(now, arrival{kind: arrivalConflict, flow: inbound})
 	}
 }

@@ -63,15 +63,17 @@ func (m *Member) fillRecord(site mesh.SiteID, record *wire.GroupRecord) bool {
 
 // memberKey identifies a member among the owned ones, whose owner is 0, or among the inbound ones.
 type memberKey struct {
-	owner mesh.SiteID
+	owner uint64 // a mesh.SiteID; without padding, a map hashes the key in one step
 	id    MemberID
 }
+
+func newMemberKey(owner mesh.SiteID, id MemberID) memberKey { return memberKey{uint64(owner), id} }
 
 func (m *Member) getMemberKey() memberKey {
 	if m.group.IsOwned {
 		return memberKey{id: m.ID}
 	}
-	return memberKey{m.group.Site(), m.ID}
+	return newMemberKey(m.group.Site(), m.ID)
 }
 
 // AllocateMemberID returns an ID for AddMember. A flow has it while it still waits for its group.
@@ -111,6 +113,9 @@ func (t *Table) FindMemberByTuple(key mesh.ConnectionKey) *Member {
 	}
 	return t.inboundMembers.findTuple(key)
 }
+
+// HasOwnedTuple reports whether an owned member has key.
+func (t *Table) HasOwnedTuple(key mesh.ConnectionKey) bool { return t.members.findTuple(key) != nil }
 
 // CountMembers returns the numbers of owned and of inbound members.
 func (t *Table) CountMembers() (ownedCount, inboundCount int) {

@@ -25,11 +25,9 @@ type siteState struct {
 	inboundCount int
 	adoptedCount int // of the groups that it has ever returned to this process
 
-	processNonce    uint64    // of the sequence numbers of its updates; 0 until the first
-	nextRestartTime mesh.Time // before which an update with another nonce is dropped
-	// removalSequence is the highest sequence number of an update that removed a mirror, or a member whose tombstone has
-	// expired. An older update creates neither, because it could revive what was removed. Its record is deferred.
-	removalSequence  uint64
+	processNonce     uint64    // of the sequence numbers of its updates; 0 until the first
+	nextRestartTime  mesh.Time // before which an update with another nonce is dropped
+	removals         removalLog
 	orphanExpiryTime mesh.Time // of the members that it has not sent again since its restart
 	orphanCount      int       // of those members
 	answerTime       mesh.Time // of its last answer to a query
@@ -62,7 +60,7 @@ func (t *Table) HandlePeerReady(now mesh.Time, site mesh.SiteID) { t.outbox.retr
 func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	t.updateMirrors(now)
 	state := t.getSiteState(site)
-	state.processNonce, state.removalSequence, state.orphanExpiryTime = 0, 0, now.Add(OrphanTimeout)
+	state.processNonce, state.removals, state.orphanExpiryTime = 0, removalLog{}, now.Add(OrphanTimeout)
 	state.orphanCount, state.nextRestartTime = state.inboundCount, now.Add(minRestartInterval)
 	for _, group := range state.groups {
 		if !group.IsOwned {
@@ -171,13 +169,13 @@ func (t *Table) applyRecord(now mesh.Time, site mesh.SiteID, sequence uint64, re
 	case wire.RecordReturn:
 		t.adoptGroup(now, record)
 	case wire.RecordClose:
-		state.removalSequence = max(state.removalSequence, sequence)
+		state.removals.minSequence = max(state.removals.minSequence, sequence)
 		if mirror := t.findMirror(now, site, record.Label); mirror != nil && mirror.recordSequence < sequence {
 			t.closeGroup(now, mirror, CauseClosed)
 		}
 	case wire.RecordLeave:
-		t.addTombstone(now, site, MemberID(record.MemberID), sequence)
-		if member := t.inboundMembers.findMember(memberKey{site, MemberID(record.MemberID)}); member != nil {
+		state.removals.addTombstone(now, MemberID(record.MemberID), sequence)
+		if member := t.inboundMembers.findMember(newMemberKey(site, MemberID(record.MemberID))); member != nil {
 			t.dropMember(now, member, CauseClosed)
 		}
 	case wire.RecordDeny:
@@ -224,7 +222,7 @@ func (t *Table) updateMirror(now mesh.Time, mirror *Group) {
 
 func (t *Table) applyGroup(now mesh.Time, site mesh.SiteID, sequence uint64, record *wire.GroupRecord) bool {
 	switch mirror := t.findMirror(now, site, record.Label); {
-	case mirror == nil && sequence < t.getSiteState(site).removalSequence:
+	case mirror == nil && sequence < t.getSiteState(site).removals.minSequence:
 		return false
 	case mirror != nil && sequence < mirror.recordSequence:
 		return true
@@ -244,12 +242,15 @@ func (t *Table) applyGroup(now mesh.Time, site mesh.SiteID, sequence uint64, rec
 }
 
 func (t *Table) applyJoin(now mesh.Time, site mesh.SiteID, sequence uint64, record *wire.GroupRecord) bool {
-	state, member := t.getSiteState(site), t.inboundMembers.findMember(memberKey{site, MemberID(record.MemberID)})
-	mirror, parent := t.findMirror(now, site, record.Label), t.findMirror(now, site, record.Member.Parent)
+	state, member := t.getSiteState(site), t.inboundMembers.findMember(newMemberKey(site, MemberID(record.MemberID)))
+	mirror, parent := t.findMirror(now, site, record.Label), (*Group)(nil)
+	if record.Member.Parent != 0 {
+		parent = t.findMirror(now, site, record.Member.Parent)
+	}
 	switch {
 	case member != nil && sequence < member.recordSequence:
 		return true
-	case mirror == nil || record.Member.IsForwarded && parent == nil || member == nil && t.mayHaveEnded(site, MemberID(record.MemberID), sequence):
+	case mirror == nil || record.Member.IsForwarded && parent == nil || member == nil && state.removals.mayHaveEnded(MemberID(record.MemberID), sequence):
 		return false
 	case parent != nil && parent.Epoch.IsAfter(mirror.Epoch) && (member == nil || member.group != mirror):
 		return false // The flow has followed a move of its parent, and the child's copy of that move is still in flight.
@@ -280,8 +281,10 @@ func (t *Table) addInboundMember(now mesh.Time, mirror *Group, sequence uint64, 
 		record.Key = mesh.ConnectionKey{}
 	}
 	// A client opens its tuple again after a reboot, under another ID.
-	if orphan := t.inboundMembers.findTuple(record.Key); orphan != nil && orphan.recordSequence == 0 && orphan.group.Site() == mirror.Site() {
-		t.dropMember(now, orphan, CauseExpired)
+	if state.orphanCount > 0 {
+		if orphan := t.inboundMembers.findTuple(record.Key); orphan != nil && orphan.IsOrphan() && orphan.group.Site() == mirror.Site() {
+			t.dropMember(now, orphan, CauseExpired)
+		}
 	}
 	if state.inboundCount >= siteShareFactor*(t.options.MaxMembers-t.inboundMembers.count) {
 		refusal := &notice{kind: wire.RecordDeny, memberID: MemberID(record.MemberID), isTableFull: true}

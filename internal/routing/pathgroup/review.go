@@ -104,11 +104,13 @@ func (t *Table) reviewOwnedGroup(now mesh.Time, group *Group) {
 }
 
 func (t *Table) reviewMirror(now mesh.Time, mirror *Group) {
+	state := t.getSiteState(mirror.Site())
+	state.removals.expireTombstones(now)
 	if now.Sub(mirror.activityTime) >= mirrorTimeout {
 		t.closeGroup(now, mirror, CauseExpired)
 		return
 	}
-	if expiryTime := t.getSiteState(mirror.Site()).orphanExpiryTime; mirror.reviewTime < expiryTime && expiryTime <= now {
+	if mirror.reviewTime < state.orphanExpiryTime && state.orphanExpiryTime <= now {
 		for _, member := range slices.Clone(mirror.members) {
 			if member.recordSequence == 0 {
 				t.dropMember(now, member, CauseExpired)

@@ -104,7 +104,6 @@ type Table struct {
 	lastMemberID   MemberID
 	sites          map[mesh.SiteID]*siteState
 	queries        queryIndex
-	tombstones     tombstoneIndex
 
 	ackWriter wire.GroupWriter
 	records   []wire.GroupRecord
@@ -120,7 +119,6 @@ func NewTable(now mesh.Time, options Options) *Table {
 		groups: make(map[mesh.GroupLabel]*Group), reusableGroups: make(map[placementKey]*Group), lastLabel: mesh.GroupLabel(random.Uint32()),
 		members: newMemberIndex(), inboundMembers: newMemberIndex(), lastMemberID: MemberID(random.Uint64() >> 1),
 		sites: make(map[mesh.SiteID]*siteState), queries: queryIndex{byKey: make(map[mesh.ConnectionKey]*query)},
-		tombstones: tombstoneIndex{sequences: make(map[tombstoneKey]uint64)},
 	}
 	store, slots := openStore(options.Memory)
 	t.directory = newDirectory(store, options.MaxGroups, random.Uint32())
@@ -138,7 +136,6 @@ func (t *Table) Advance(now mesh.Time) {
 	t.updateMirrors(now)
 	t.reviewGroups(now)
 	t.expireQueries(now)
-	t.expireTombstones(now)
 	t.advanceDoubt(now)
 	t.outbox.transmit(now)
 }

@@ -6,56 +6,65 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// Jitter permutes the updates of a burst, so siteState.removalSequence alone would defer most joins of a busy site again and again.
-// The end of a member therefore first affects only that member. Any lifetime is safe, because its expiry raises removalSequence.
+// Jitter permutes the updates of a burst, so one sequence number for all removals would defer most joins of a busy site again and again.
+// The end of a member therefore first affects only that member. Any lifetime is safe, because its expiry raises removalLog.minSequence.
 const (
 	tombstoneLifetime = time.Second
 	maxTombstoneCount = 1 << 16
 )
 
-type tombstoneKey struct {
-	memberKey
-	processNonce uint64
-}
-
+// tombstone records the update that ended an inbound member.
 type tombstone struct {
-	key        tombstoneKey
+	id         MemberID
 	sequence   uint64
 	expiryTime mesh.Time
 }
 
-// tombstoneIndex holds the sequence numbers of the updates that have recently ended inbound members.
-type tombstoneIndex struct {
-	sequences map[tombstoneKey]uint64
-	queue     []tombstone // oldest first
+// removalLog keeps a reordered update of one site's process from reviving what a later one has removed. The zero value is empty.
+type removalLog struct {
+	// minSequence is the highest sequence number of an update that removed a mirror, or a member whose tombstone has
+	// expired. An older update creates neither, and its record is deferred.
+	minSequence uint64
+	maxSequence uint64      // of all tombstones
+	tombstones  []tombstone // oldest first
+	// sequences holds the highest sequence number of each ID among the first indexedCount tombstones.
+	// Only a reordered join reads it, so it is filled on demand.
+	sequences    map[MemberID]uint64
+	indexedCount int
 }
 
-func newTombstoneKey(site mesh.SiteID, id MemberID, sequence uint64) tombstoneKey {
-	return tombstoneKey{memberKey{site, id}, sequence >> processNonceShift}
+func (l *removalLog) addTombstone(now mesh.Time, id MemberID, sequence uint64) {
+	l.tombstones = append(l.tombstones, tombstone{id, sequence, now.Add(tombstoneLifetime)})
+	l.maxSequence = max(l.maxSequence, sequence)
+	l.expireTombstones(now)
 }
 
-func (t *Table) addTombstone(now mesh.Time, site mesh.SiteID, id MemberID, sequence uint64) {
-	if key := newTombstoneKey(site, id, sequence); sequence > t.tombstones.sequences[key] {
-		t.tombstones.sequences[key] = sequence
-		t.tombstones.queue = append(t.tombstones.queue, tombstone{key, sequence, now.Add(tombstoneLifetime)})
-		t.expireTombstones(now)
+func (l *removalLog) expireTombstones(now mesh.Time) {
+	for ; len(l.tombstones) > 0 && (now >= l.tombstones[0].expiryTime || len(l.tombstones) > maxTombstoneCount); l.tombstones = l.tombstones[1:] {
+		oldest := l.tombstones[0]
+		if l.minSequence = max(l.minSequence, oldest.sequence); l.indexedCount == 0 {
+			continue
+		}
+		if l.indexedCount--; l.sequences[oldest.id] == oldest.sequence {
+			delete(l.sequences, oldest.id)
+		}
+	}
+	if len(l.tombstones) == 0 {
+		*l = removalLog{minSequence: l.minSequence}
 	}
 }
 
-func (t *Table) expireTombstones(now mesh.Time) {
-	index := &t.tombstones
-	for ; len(index.queue) > 0 && (now >= index.queue[0].expiryTime || len(index.queue) > maxTombstoneCount); index.queue = index.queue[1:] {
-		oldest := index.queue[0]
-		if state := t.sites[oldest.key.owner]; state != nil && state.processNonce == oldest.key.processNonce {
-			state.removalSequence = max(state.removalSequence, oldest.sequence)
-		}
-		if index.sequences[oldest.key] == oldest.sequence {
-			delete(index.sequences, oldest.key)
-		}
+// mayHaveEnded reports whether an update after the one with sequence may have ended the member with id.
+func (l *removalLog) mayHaveEnded(id MemberID, sequence uint64) bool {
+	if sequence < l.minSequence || sequence >= l.maxSequence {
+		return sequence < l.minSequence
 	}
-}
-
-// mayHaveEnded reports whether an update of site after the one with sequence may have ended the member with id.
-func (t *Table) mayHaveEnded(site mesh.SiteID, id MemberID, sequence uint64) bool {
-	return sequence < max(t.getSiteState(site).removalSequence, t.tombstones.sequences[newTombstoneKey(site, id, sequence)])
+	if l.sequences == nil {
+		l.sequences = make(map[MemberID]uint64)
+	}
+	for _, added := range l.tombstones[l.indexedCount:] {
+		l.sequences[added.id] = max(l.sequences[added.id], added.sequence)
+	}
+	l.indexedCount = len(l.tombstones)
+	return sequence < l.sequences[id]
 }
