@@ -33,6 +33,7 @@ type meshBenchmark struct {
 	*fixture
 	b *testing.B
 	// meteredBytes counts what the last site, which announces nothing, sends and receives, with IP headers.
+	// It omits the attempts to reach the dead replicas, whose randomized backoff varies by more than the routes cost.
 	meteredBytes int
 	// nextIndexes holds the lowest prefix index that each origin still announces.
 	nextIndexes map[mesh.SiteID]int
@@ -51,17 +52,23 @@ func (s meteringSender) SendDatagram(datagram mesh.Datagram) {
 	s.DatagramSender.SendDatagram(datagram)
 }
 
+func hasEndpoint(sites []config.SiteSpec, endpoint netip.AddrPort) bool {
+	return slices.ContainsFunc(sites, func(site config.SiteSpec) bool {
+		return slices.ContainsFunc(site.Uplinks, func(uplink config.UplinkSpec) bool { return uplink.Endpoint == endpoint })
+	})
+}
+
 func newMeshBenchmark(b *testing.B) *meshBenchmark {
 	m, inventory := &meshBenchmark{b: b, nextIndexes: map[mesh.SiteID]int{}}, newInventory(*benchmarkSiteCount)
 	for index := range relayCount {
 		inventory.Sites[index].Relay = true
 	}
 	inventory.Services = nil
-	lastUplinks := inventory.Sites[*benchmarkSiteCount-1].Uplinks
+	lastSite, replicas := inventory.Sites[*benchmarkSiteCount-1:], inventory.Sites[:firstBranch-1]
 	m.fixture = newFixture(b, inventory, func(options *gateway.Options) {
 		isLast := int(options.Site) == *benchmarkSiteCount
 		options.Sender = meteringSender{options.Sender, func(remote netip.AddrPort) bool {
-			return isLast || slices.ContainsFunc(lastUplinks, func(uplink config.UplinkSpec) bool { return uplink.Endpoint == remote })
+			return isLast && !hasEndpoint(replicas, remote) || hasEndpoint(lastSite, remote)
 		}, &m.meteredBytes}
 	})
 	addDelay := func(bool) (time.Duration, bool) { return 10 * time.Millisecond, false }
@@ -124,9 +131,9 @@ func (m *meshBenchmark) measureWithdrawals(name string, site mesh.SiteID) {
 	m.reportDelays(name, delays)
 }
 
-// measureRate returns the last site's kbit/s during 5 s, in which change is called every 10 ms.
+// measureRate returns the last site's kbit/s during 6 s, in which change is called every 10 ms.
 func (m *meshBenchmark) measureRate(change func(step int)) float64 {
-	const stepCount = 500
+	const stepCount = 600
 	for step := range stepCount + 100 { // The first second spends the pacers' bursts.
 		if change(step); step == 100 {
 			m.meteredBytes = 0
@@ -186,6 +193,7 @@ func BenchmarkMesh(b *testing.B) {
 	lastSpeaker := m.Nodes[len(m.Nodes)-1].Speaker()
 	counters, sentBytes := lastSpeaker.Counters(), m.countSentBytes()
 	idleRate := m.measureRate(func(int) {})
+	b.ReportMetric(idleRate, "idle-kbit/s")
 	b.ReportMetric(float64(m.countSentBytes()-sentBytes), "steady-mesh-bytes")
 	b.ReportMetric(float64(lastSpeaker.Counters().ReceivedBytes-counters.ReceivedBytes), "steady-branch-bytes")
 	m.measureWithdrawals("hub-withdrawal", dataCenter)
