@@ -25,3 +25,15 @@ With 300 gateways the times equal those of [3,000](../docs/performance.md#routes
 For 100 changes a second at one site it reports 13.0 kbit/s there, against a target of 10, and 7.5 with 150 gateways, as at `f894c6d8`.
 The benchmark subtracts an earlier idle rate, and that rate drifts: with 300 gateways it was 6.4 kbit/s higher in the next 5 s, without any change, while the branch sent more to the dead replicas and the relays.
 The route messages themselves were 3,415 bytes in 12 updates and their acknowledgements, which is about 7.6 kbit/s with headers.
+
+## Three of 600 further seeds
+
+| Seed | Cause | Change | Result on that seed, alone |
+|---|---|---|---|
+| 2000599 | A route's fourth withdrawal damped it, and it returned within the same batch. The origin's own table took it back for 10 ms, until the signature | A damped route stays withdrawn for the rest of its batch | No violation |
+| 2000318 | Three of 24 sites were cut off with old disks. Their 40 random draws in 15 s never joined the observer to the origin | After 5 s with under two answers, a gateway also tries the announcing sites in turn, four at a time | No violation |
+| 2000032 | Every trunk was overloaded (77% of the flow time out of SLA), and branches alternated between two relays. Transfers of 4 and 8 KB arrived after their link had been released, and were discarded | Signed records apply without a link | 7 violations became 2 |
+| | A branch got the same three summaries six times in 9 s, because its requests were lost. Each change of relay reset its timers, so it never tried its neighbor, which had the routes | A gateway whose requests stay open for 2 s, over any links, also links to a site of its region | No violation |
+
+Trying the announcing sites from the first round was rejected by arithmetic: with all relays dead, 3,000 gateways would shake hands with one announcing branch at once.
+Four sites a round cover twelve within the limit of 15 s. A small part of a mesh with more announcing sites than that can still miss it.

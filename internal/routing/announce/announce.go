@@ -67,7 +67,6 @@ type Speaker struct {
 	options   Options
 	config    *config.Config
 	startTime mesh.Time
-	isEnabled bool // a site has permitted prefixes
 	// hasGaps is set if an announcement was ignored or dropped that another version of the configuration may accept.
 	hasGaps bool
 
@@ -89,10 +88,10 @@ type Speaker struct {
 func New(now mesh.Time, options Options) *Speaker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Speaker{
-		options: options, config: options.Config, startTime: now, isEnabled: hasAnnouncingSite(options.Config),
+		options: options, config: options.Config, startTime: now,
 		database: database{entries: map[rib.Origin]*announcement{}, digests: map[mesh.SegmentID]uint64{}, cursor: 1},
 		origin:   origin{segments: map[mesh.SegmentID]*localSegment{}, deadline: mesh.Never},
-		topology: topology{upstreamTime: now}, copies: newStoredCopies(options.Storage),
+		topology: topology{upstreamTime: now, linkedTime: now, origins: listAnnouncingSites(options.Config)}, copies: newStoredCopies(options.Storage),
 		linkBySite: map[mesh.SiteID]*link{}, linkDeadline: mesh.Never,
 		lastSerial: options.Random.Uint64N(1 << 20), // so that an answer to the previous process matches nothing
 	}
@@ -107,14 +106,17 @@ func mayAnnounce(active *config.Config, id rib.Origin) bool {
 	return site.IsInstalled() && len(site.GetPermittedPrefixes(id.Segment)) > 0
 }
 
-func hasAnnouncingSite(active *config.Config) bool {
+func listAnnouncingSites(active *config.Config) (sites []mesh.SiteID) {
 	for site := range active.InstalledSites() {
 		if site.MayAnnounce() {
-			return true
+			sites = append(sites, site.ID)
 		}
 	}
-	return false
+	slices.Sort(sites)
+	return sites
 }
+
+func (s *Speaker) isEnabled() bool { return len(s.topology.origins) > 0 }
 
 // SetConfig activates next. It must precede the RIB's SetConfig.
 //
@@ -144,10 +146,10 @@ func (s *Speaker) SetConfig(now mesh.Time, next *config.Config) {
 		}
 		s.hasGaps = hasDropped
 	}
-	if !s.isEnabled {
+	if !s.isEnabled() {
 		s.topology.upstreamTime = now
 	}
-	s.isEnabled, s.topology.nextReviewTime, s.origin.deadline = hasAnnouncingSite(next), now, now
+	s.topology.origins, s.topology.nextReviewTime, s.origin.deadline = listAnnouncingSites(next), now, now
 }
 
 // dropAnnouncements deletes those that isDropped selects, and reports whether there were any.
@@ -168,7 +170,7 @@ func (s *Speaker) Advance(now mesh.Time) {
 	s.users.expireUsers(now)
 	s.advanceOrigin(now)
 	s.options.RIB.Commit()
-	if s.isEnabled || len(s.links) > 0 {
+	if s.isEnabled() || len(s.links) > 0 {
 		s.reviewTopology(now)
 		s.advanceLinks(now)
 	}

@@ -163,10 +163,12 @@ func (s *Speaker) HandleMessage(now mesh.Time, site mesh.SiteID, data []byte) {
 		return
 	}
 	l := s.linkBySite[site]
-	if l == nil && received.hold != holdNone && s.isEnabled {
+	if l == nil && received.hold != holdNone && s.isEnabled() {
 		l = s.addLink(site)
 	}
 	if l == nil {
+		// On a lossy network a transfer may outlast its link. Its records are signed, so they are valid without one.
+		s.applyRecords(now, received.records, site)
 		if received.messageType == messageUpdate || received.messageType == messageHello && received.hold == holdNone {
 			s.sendAnswer(now, site, &message{messageType: messageClose, serial: received.serial})
 		}
@@ -246,19 +248,25 @@ func (s *Speaker) handleClose(now mesh.Time, l *link, serial uint64) {
 }
 
 func (s *Speaker) handleUpdate(now mesh.Time, l *link, update *message) {
-	ack := message{messageType: messageAck, serial: update.serial, cursor: update.cursor}
+	requests := s.applyRecords(now, update.records, l.site)
+	s.sendAnswer(now, l.site, &message{messageType: messageAck, serial: update.serial, cursor: update.cursor, requests: requests})
+}
+
+// applyRecords applies the records of one update from source, and returns the requests for those that did not suffice.
+func (s *Speaker) applyRecords(now mesh.Time, records []record, source mesh.SiteID) (requests []request) {
 	signedCount := 0
-	for _, received := range update.records {
+	for _, received := range records {
 		if received.form != formSummary {
 			if signedCount++; signedCount > maxSignedRecordCount {
 				received.form = formSummary
 			}
 		}
-		if needed, isNeeded := s.applyRecord(received, l.site); isNeeded {
-			ack.requests = append(ack.requests, needed)
+		if needed, isNeeded := s.applyRecord(received, source); isNeeded {
+			requests = append(requests, needed)
 		}
 	}
-	s.sendAnswer(now, l.site, &ack)
+	s.recordRequests(now, requests)
+	return requests
 }
 
 // handleAck also accepts the answer to an earlier transmission, so that a link progresses whatever its round trip.
@@ -295,7 +303,7 @@ func (s *Speaker) advanceLinks(now mesh.Time) {
 		if l.remoteHold == holdTemporary && now >= l.remoteHoldExpiry {
 			l.remoteHold = holdNone
 		}
-		if s.isEnabled && s.config.Site(l.site) != nil && l.localHold|l.remoteHold != holdNone {
+		if s.isEnabled() && s.config.Site(l.site) != nil && l.localHold|l.remoteHold != holdNone {
 			s.advanceLink(now, l)
 			return false
 		}

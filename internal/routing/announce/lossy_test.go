@@ -58,3 +58,21 @@ func TestUpdateArrivesSoonAfterALongLossOfUpdates(t *testing.T) {
 		f.waitForConvergence(1500 * time.Millisecond)
 	}
 }
+
+// The two sites share no flow and no region, and random draws among 120 sites rarely meet.
+func TestTwoSitesOfASmallPartitionFindEachOther(t *testing.T) {
+	t.Parallel()
+	inventory := newInventory(120)
+	for index := int(firstBranch) + 4; index < len(inventory.Sites); index++ {
+		inventory.Sites[index].PermittedPrefixes = nil
+	}
+	f := newFixture(t, inventory)
+	for round, observer := range []mesh.SiteID{118, 119, 120} {
+		origin := firstBranch + mesh.SiteID(round)
+		f.split(func(site mesh.SiteID) bool { return site == origin || site == observer })
+		f.announce(origin, newRoutes(round, round+1))
+		f.waitForConvergence(15*time.Second, f.getNode(observer))
+		f.heal()
+		f.waitForConvergence(15 * time.Second)
+	}
+}

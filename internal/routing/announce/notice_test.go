@@ -87,3 +87,26 @@ func TestPeerWithAFlowAPIFlowLearnsAWithdrawalAheadOfItsBatch(t *testing.T) {
 		}
 	}
 }
+
+// The route's fourth withdrawal damps it, and it returns while that withdrawal still waits for its batch.
+func TestDampedRouteDoesNotReturnWithinItsBatch(t *testing.T) {
+	f := newBusyFixture(t)
+	for range 3 {
+		f.announce(6, newRoutes(1, 13))
+		f.RunFor(time.Second)
+		f.announce(6, newRoutes(0, 14))
+		f.RunFor(time.Second)
+	}
+	f.spendSigningBurst()
+	f.announce(6, newRoutes(1, 10))
+	f.RunFor(gatewaytest.StepDuration)
+	f.announce(6, newRoutes(0, 10))
+	if listSites(f.getNode(8), 0) == nil {
+		t.Fatal("site 8 has the withdrawal, expected that it waits for the batch")
+	}
+	for range 100 {
+		if f.RunFor(gatewaytest.StepDuration); listSites(f.getNode(6), 0) != nil {
+			t.Fatal("site 6 uses the damped route, expected it to stay withdrawn")
+		}
+	}
+}

@@ -64,7 +64,11 @@ func (s *Speaker) SetLocalRoutes(now mesh.Time, segment mesh.SegmentID, routes r
 	local.routes, o.deadline = routes, now
 	// The local table does not wait for the signature, so that the data plane finds the packets that still arrive.
 	if entry := s.database.entries[id]; entry != nil && now < o.pacer.allowedTime {
-		entry.withdrawn, entry.withdrawalSequence = entry.routes.Subtract(routes), entry.sequence+1
+		// A damped route must not return for the rest of the batch, because the next announcement lacks it.
+		damped := entry.withdrawn.Filter(func(prefix netip.Prefix) bool {
+			return o.damper.isSuppressed(now, rib.Route{Prefix: prefix, Segment: segment})
+		})
+		entry.withdrawn, entry.withdrawalSequence = entry.routes.Subtract(routes.Subtract(damped)), entry.sequence+1
 		s.updateRIB(entry)
 		s.notifyUsers(now, segment, previous.Subtract(routes))
 	}

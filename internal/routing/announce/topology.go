@@ -16,6 +16,9 @@ import (
 // a few sites that it draws. Those form a connected random graph without any relay. One link keeps changing its site, which
 // joins the parts of a mesh whose split has ended. A relay that misses any of its neighbors has that one too, because the
 // relays that it reaches may be a part of their own.
+//
+// Random draws rarely find the other sites of a small part. So a gateway whose draws keep failing also tries the announcing sites in turn.
+// In a large part the draws succeed, so its gateways do not all turn to one announcing site.
 const (
 	reviewInterval = 200 * time.Millisecond
 	// maxRelayLinkCount equals the number of relays that a relay probes.
@@ -24,6 +27,11 @@ const (
 	fallbackDelay = 2 * time.Second
 	// fallbackTimeout is the time in which a drawn site must answer. It covers a handshake and a hole punch.
 	fallbackTimeout = 2500 * time.Millisecond
+	// A gateway tries the announcing sites once fewer than minDrawnLinkCount drawn sites have answered for originSearchDelay.
+	minDrawnLinkCount = 2
+	originSearchDelay = 2 * fallbackTimeout
+	// originLinkCount announcing sites are tried at once.
+	originLinkCount = 4
 	// segmentRetention is how long a gateway keeps the routes that it only passed on. While relays are down, it is drawn again and again.
 	segmentRetention = 10 * time.Minute
 )
@@ -34,14 +42,19 @@ const (
 	fallbackRotating // any site, replaced after each fallbackTimeout
 	fallbackLivePeer // a site with flows to this one, which needs its routes first
 	fallbackAnySite
-	fallbackSameRegion // It needs no trunk.
-	fallbackCount
+	fallbackSameRegion  // It needs no trunk.
+	fallbackFirstOrigin // From here on: the announcing sites, in ID order.
+	fallbackCount       = fallbackFirstOrigin + originLinkCount
 )
 
 type topology struct {
 	nextReviewTime mesh.Time
-	upstreamTime   mesh.Time // when an upstream site was last reachable
-	completeTime   mesh.Time // when no neighbor of a relay was last missing
+	upstreamTime   mesh.Time     // when an upstream site was last reachable
+	completeTime   mesh.Time     // when no neighbor of a relay was last missing
+	linkedTime     mesh.Time     // when the gateway last needed no fallback, or minDrawnLinkCount drawn sites answered
+	origins        []mesh.SiteID // the sites with permitted prefixes, ascending; the protocol is idle without any
+	lag            lag
+	lastOrigin     mesh.SiteID // the announcing site that was tried last
 	fallbacks      [fallbackCount]fallback
 	heldSites      []mesh.SiteID    // those with a localHold
 	segments       []mesh.SegmentID // those whose announcements the gateway asks for
@@ -62,7 +75,7 @@ func (s *Speaker) reviewTopology(now mesh.Time) {
 	t.nextReviewTime = now.Add(reviewInterval)
 	previousSites := t.heldSites
 	t.heldSites = nil
-	if s.isEnabled && s.config.Site(s.options.Site) != nil {
+	if s.isEnabled() && s.config.Site(s.options.Site) != nil {
 		s.holdLinks(now)
 	} else {
 		s.linkDeadline = now
@@ -104,11 +117,32 @@ func (s *Speaker) holdLinks(now mesh.Time) {
 		t.completeTime = now
 	}
 	if now.Sub(t.upstreamTime) >= fallbackDelay && !s.holdFallbackLink(now, fallbackRelay) {
-		for index := fallbackRelay + 1; index < fallbackCount; index++ {
+		s.holdTemporaryLinks(now)
+		return
+	}
+	if t.linkedTime = now; now.Sub(max(t.completeTime, s.startTime)) >= fallbackDelay {
+		s.holdFallbackLink(now, fallbackRotating)
+	}
+	if s.isLagging(now) {
+		s.holdFallbackLink(now, fallbackSameRegion)
+	}
+}
+
+// holdTemporaryLinks holds the links of a gateway that no relay answers.
+func (s *Speaker) holdTemporaryLinks(now mesh.Time) {
+	answerCount := 0
+	for index := fallbackRelay + 1; index < fallbackFirstOrigin; index++ {
+		if s.holdFallbackLink(now, index) {
+			answerCount++
+		}
+	}
+	if answerCount >= minDrawnLinkCount {
+		s.topology.linkedTime = now
+	}
+	if now.Sub(s.topology.linkedTime) >= originSearchDelay {
+		for index := fallbackFirstOrigin; index < fallbackCount; index++ {
 			s.holdFallbackLink(now, index)
 		}
-	} else if now.Sub(max(t.completeTime, s.startTime)) >= fallbackDelay {
-		s.holdFallbackLink(now, fallbackRotating)
 	}
 }
 
@@ -159,6 +193,9 @@ func (s *Speaker) holdFallbackLink(now mesh.Time, index int) bool {
 
 // drawFallbackSite returns 0 for fallbackRelay in a mesh without relays.
 func (s *Speaker) drawFallbackSite(now mesh.Time, index int) mesh.SiteID {
+	if index >= fallbackFirstOrigin {
+		return s.selectNextOrigin()
+	}
 	var candidates []mesh.SiteID
 	switch index {
 	case fallbackRelay:
@@ -179,6 +216,14 @@ func (s *Speaker) drawFallbackSite(now mesh.Time, index int) mesh.SiteID {
 		return candidates[s.options.Random.IntN(len(candidates))]
 	}
 	return s.config.GetInstalledSite(s.options.Random.IntN(s.config.InstalledSiteCount()))
+}
+
+// selectNextOrigin returns the announcing site that follows the previous result in ID order, cyclically.
+func (s *Speaker) selectNextOrigin() mesh.SiteID {
+	t := &s.topology
+	index, _ := slices.BinarySearch(t.origins, t.lastOrigin+1)
+	t.lastOrigin = t.origins[index%len(t.origins)]
+	return t.lastOrigin
 }
 
 // isReachable reports whether site has a live path, and runs a release that knows this protocol.
