@@ -26,7 +26,8 @@ const logTailSize = 600
 // It uses process IDs directly, because exec.Cmd.Wait would occupy one thread per
 // gateway. An ID is used only until it is reaped, so it never refers to another process.
 type Gateway struct {
-	// Nice, if positive, also runs the process under SCHED_BATCH, so that it preempts no other. It must be set before Start.
+	// Nice, if positive, also runs the process under SCHED_BATCH, so that it preempts no other.
+	// A negative value has no effect without CAP_SYS_NICE. It must be set before Start.
 	Nice int32
 	// HasOneProcessor starts the process with GOMAXPROCS=1. It must be set before Start.
 	HasOneProcessor bool
@@ -102,8 +103,8 @@ func (g *Gateway) forkProcess() error {
 	if err != nil {
 		return fmt.Errorf("execute %s: %w", binary, err)
 	}
-	if g.Nice > 0 {
-		lowerPriority(processID, g.Nice)
+	if g.Nice != 0 {
+		setPriority(processID, g.Nice)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -111,10 +112,13 @@ func (g *Gateway) forkProcess() error {
 	return nil
 }
 
-// lowerPriority changes the main thread first, whose later threads inherit the policy, and then
-// all threads that already exist. It fails only if they have ended, which CheckRunning reports.
-func lowerPriority(processID int, nice int32) {
-	attributes := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice}
+// setPriority changes the main thread first, whose later threads inherit the policy, and then all threads that
+// already exist. It fails only if they have ended, which CheckRunning reports, or if a negative nice is not permitted.
+func setPriority(processID int, nice int32) {
+	attributes := &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice}
+	if nice > 0 {
+		attributes.Policy = unix.SCHED_BATCH
+	}
 	_ = unix.SchedSetAttr(processID, attributes, 0)
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
 	for _, thread := range threads {

@@ -27,6 +27,9 @@ const (
 	serviceCPUFraction = 0.1
 
 	maxNice = 19
+	// reservedCPUNice leaves the lab's other threads only the time that a hub does not need on the CPUs that it has to itself.
+	// They avoid the CPUs of the shards, so at equal priorities they took half of the hub's (journal/hub-threads.md).
+	reservedCPUNice = -15
 
 	// largeClusterGCPercent makes collections rare, because their workers compete with the shards.
 	largeClusterGCPercent = 400
@@ -42,6 +45,7 @@ const (
 //	                     |---------- hubs ---------|
 type cpuLayout struct {
 	shards, hubs, branches affinity.CPUs
+	hubNice                int32
 }
 
 // newCPULayout requires two or more cpus.
@@ -53,7 +57,7 @@ func newCPULayout(cpus affinity.CPUs, maxShardCount int) cpuLayout {
 
 // newHubLayout gives a hub that is alone on its host coreCount of cpus, which must leave two. One of those has no shard.
 func newHubLayout(cpus affinity.CPUs, coreCount, maxShardCount int) cpuLayout {
-	return cpuLayout{shards: cpus[:min(len(cpus)-coreCount-1, maxShardCount)], hubs: cpus[len(cpus)-coreCount:]}
+	return cpuLayout{shards: cpus[:min(len(cpus)-coreCount-1, maxShardCount)], hubs: cpus[len(cpus)-coreCount:], hubNice: reservedCPUNice}
 }
 
 func (c *Cluster) exceedsCores(siteCount, coreCount int) bool {
@@ -122,7 +126,7 @@ func (s *site) scheduleGateway() {
 	isHub := s.spec.Named || c.genesis.IsReplica(s.spec.ID)
 	s.gateway.CPUs = c.cpus.branches
 	if isHub {
-		s.gateway.CPUs = c.cpus.hubs
+		s.gateway.CPUs, s.gateway.Nice = c.cpus.hubs, c.cpus.hubNice
 	}
 	switch {
 	case c.isOversubscribed() && !isHub:

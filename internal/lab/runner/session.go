@@ -16,6 +16,9 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
+// maxDecodedResponseCount responses of a hub may wait to be recorded.
+const maxDecodedResponseCount = 16
+
 // session is the lifetime of one gateway process and of the flow stream to it.
 type session struct {
 	firstEventTime int64 // on the gateway's clock; guarded by site.mutex
@@ -71,7 +74,11 @@ func (s *session) runStream() error {
 	defer stream.Close()
 	s.isConnected.Store(true)
 	s.site.cluster.workers.Go(func() { s.sendCommands(stream) })
-	for ; err == nil; response, err = stream.Receive() {
+	receive := stream.Receive
+	if s.site.spec.Named {
+		receive = s.receiveAhead(stream)
+	}
+	for ; err == nil; response, err = receive() {
 		if err := s.handleResponse(response); err != nil {
 			return err
 		}
@@ -80,6 +87,32 @@ func (s *session) runStream() error {
 		}
 	}
 	return err
+}
+
+// receiveAhead returns a replacement of stream.Receive for which another goroutine decodes the next responses.
+// A hub reports the moves of a trunk failure faster than one goroutine can both decode and record them.
+func (s *session) receiveAhead(stream *client.FlowStream) func() (*pathmeshv1.StreamFlowsResponse, error) {
+	responses := make(chan *pathmeshv1.StreamFlowsResponse, maxDecodedResponseCount)
+	var err error // valid once responses is closed
+	s.site.cluster.workers.Go(func() {
+		defer close(responses)
+		for err == nil {
+			var response *pathmeshv1.StreamFlowsResponse
+			if response, err = stream.Receive(); err == nil {
+				select {
+				case responses <- response:
+				case <-s.ctx.Done():
+					err = s.ctx.Err()
+				}
+			}
+		}
+	})
+	return func() (*pathmeshv1.StreamFlowsResponse, error) {
+		if response, isOpen := <-responses; isOpen {
+			return response, nil
+		}
+		return nil, err
+	}
 }
 
 // needsFlowStreams reports whether the cluster opens flows or records versions.
