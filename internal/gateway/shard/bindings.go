@@ -11,18 +11,15 @@ import (
 // The routine updates of path groups grow with the rate of new flows, and are the first to saturate a hub's core. They wait in
 // a mailbox of their own, so that such an overload delays a move, a failover of the hub's flows or an edit by one batch at most.
 
-// maxBindingBatchSize routine updates take about 50 ms. A smaller batch would limit their rate, because the core pauses between wake-ups.
-const maxBindingBatchSize = maxCoreBatchSize
-
 // postMessage passes a copy of message to the core's thread.
 func (s *Shard) postMessage(readTime, arrivalTime mesh.Time, path mesh.Path, message []byte) {
 	set, queued := s.set, bytes.Clone(message)
 	// The core must see the messages of a site's processes in their order, and each restart between them.
 	if !wire.IsRoutineGroupUpdate(message) || slices.Contains(s.restartingSites, path.Site) {
-		set.mailbox.post(readTime, deliverPacket, func(now mesh.Time) { set.handleMessage(now, arrivalTime, path, queued) })
+		set.mailbox.postMessage(readTime, len(message), func(now mesh.Time) { set.handleMessage(now, arrivalTime, path, queued) })
 		return
 	}
-	set.bindings.post(readTime, deliverPacket, func(now mesh.Time) {
+	set.bindings.postMessage(readTime, len(message), func(now mesh.Time) {
 		if readTime > set.restartTimes[path.Site] {
 			set.handleMessage(now, arrivalTime, path, queued)
 		}

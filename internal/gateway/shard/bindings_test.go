@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func receiveUpdate(set *Set, now mesh.Time, sequence uint64, urgency mesh.Urgenc
 }
 
 func TestMoveOvertakesABacklogOfRoutineUpdates(t *testing.T) {
-	const routineCount, moveSequence = 10 * maxBindingBatchSize, 1 << 20
+	const routineCount, moveSequence = 10 * maxCoreBatchSize, 1 << 20
 	set, core := newRecordingSet(t)
 	for sequence := range uint64(routineCount) {
 		receiveUpdate(set, bindingTestTime, 1+sequence, mesh.Routine)
@@ -51,8 +52,8 @@ func TestMoveOvertakesABacklogOfRoutineUpdates(t *testing.T) {
 	for set.NextDeadline() <= bindingTestTime {
 		set.StartStep(bindingTestTime)
 	}
-	if index := slices.Index(core.sequences, moveSequence); index != maxBindingBatchSize || len(core.sequences) != routineCount+1 {
-		t.Errorf("the move was message %d of %d, expected %d of %d", index, len(core.sequences), maxBindingBatchSize, routineCount+1)
+	if index := slices.Index(core.sequences, moveSequence); index != maxCoreBatchSize || len(core.sequences) != routineCount+1 {
+		t.Errorf("the move was message %d of %d, expected %d of %d", index, len(core.sequences), maxCoreBatchSize, routineCount+1)
 	}
 }
 
@@ -65,5 +66,39 @@ func TestNoUpdateOfAnEarlierProcessFollowsItsRestart(t *testing.T) {
 	set.StartStep(restartTime)
 	if expected := []uint64{0, 2}; !slices.Equal(core.sequences, expected) {
 		t.Errorf("the core got %v, expected %v", core.sequences, expected)
+	}
+}
+
+// A cold start fills each update with joins. A batch of 4,096 such updates delayed moves and acknowledgements by almost a second.
+func TestBatchOfUpdatesIsBoundedByTheirRecords(t *testing.T) {
+	const updateCount, joinCount = 1000, 30
+	set, core := newRecordingSet(t)
+	for sequence := range uint64(updateCount) {
+		var writer wire.GroupWriter
+		writer.Reset(wire.GroupMessage{Type: wire.MessageGroupUpdate, Sequence: 1 + sequence, AckUrgency: mesh.Routine})
+		for index := range uint16(joinCount) {
+			endpoint := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(index)}), index)
+			key := mesh.NewConnectionKey(mesh.DefaultSegment, 6, endpoint, endpoint)
+			writer.AppendRecord(&wire.GroupRecord{Kind: wire.RecordJoin, Label: 1, MemberID: 1 + uint64(index), Key: key})
+		}
+		(*dispatcher)(set.GetShard(0)).HandleMessage(bindingTestTime, bindingTestTime, bindingTestPath, writer.Bytes())
+	}
+	set.StartStep(bindingTestTime)
+	if count := len(core.sequences) * joinCount; count < maxCoreBatchSize/2 || count > 2*maxCoreBatchSize {
+		t.Errorf("the batch had %d joins, expected about %d", count, maxCoreBatchSize)
+	}
+}
+
+func TestRoutineMessagesOfAStepWakeTheirShardOnce(t *testing.T) {
+	for urgency, expectedEarlyCount := range map[mesh.Urgency]int{mesh.Routine: 0, mesh.Urgent: 1} {
+		set, wakeupCount := newThreadedSet(t), 0
+		set.GetShard(0).mailbox.wake = func() { wakeupCount++ }
+		for range 100 {
+			set.Transport().Send(bindingTestTime, bindingTestPath, urgency, []byte{byte(wire.MessageGroupAck)})
+		}
+		earlyCount := wakeupCount
+		if set.FinishStep(bindingTestTime); earlyCount != expectedEarlyCount || wakeupCount != 1 {
+			t.Errorf("urgency %v: %d wake-ups during the step and %d in all, expected %d and 1", urgency, earlyCount, wakeupCount, expectedEarlyCount)
+		}
 	}
 }

@@ -75,9 +75,12 @@ func (s *Set) BeginWakeup(readClock func() mesh.Time) {
 }
 
 // EndWakeup ends a BeginWakeup, and returns for how long the wake-up has stopped shards that had work.
+// It returns 0 if bindings are waiting, which must not be delayed by a pause: the shards run during their next batch.
 func (s *Set) EndWakeup() time.Duration {
 	s.releaseHold()
-	s.locks.readClock = nil
+	if s.locks.readClock = nil; s.hasBindingBacklog {
+		return 0
+	}
 	return s.locks.stopDuration
 }
 

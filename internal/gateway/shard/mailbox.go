@@ -13,8 +13,10 @@ const (
 	maxMailboxLength = 1 << 16
 	// maxTaskBatchSize bounds the tasks that share one clock reading, and that precede the next read of the sockets.
 	maxTaskBatchSize = 256
-	// maxCoreBatchSize is larger, because each wake-up of the core may also wait for the shards.
+	// maxCoreBatchSize is larger, because each wake-up of the core may also wait for the shards. It takes about 20 ms.
 	maxCoreBatchSize = 4096
+	// bytesPerTask bytes of a message count as a further task in a batch. That is about the record of one flow.
+	bytesPerTask = 24
 )
 
 // Task is work that one thread passes to another.
@@ -29,11 +31,14 @@ const (
 	deliverNow
 	// deliverPacket is deliverNow for a task that a full mailbox drops, as a socket would.
 	deliverPacket
+	// deliverRoutinePacket is deliverLater for such a task.
+	deliverRoutinePacket
 )
 
 type queuedTask struct {
 	run      Task
 	postTime mesh.Time
+	weight   int // the number of tasks for which it counts in a batch
 }
 
 // mailbox is the queue of tasks for one thread. Any thread may post.
@@ -54,18 +59,28 @@ type mailbox struct {
 }
 
 func (m *mailbox) post(now mesh.Time, mode delivery, task Task) {
-	now = max(now, 1) // see firstPostTime
+	m.addTask(mode, queuedTask{run: task, postTime: now, weight: 1})
+}
+
+// postMessage posts the task that handles a message of messageSize bytes.
+func (m *mailbox) postMessage(now mesh.Time, messageSize int, task Task) {
+	m.addTask(deliverPacket, queuedTask{run: task, postTime: now, weight: 1 + messageSize/bytesPerTask})
+}
+
+func (m *mailbox) addTask(mode delivery, task queuedTask) {
+	task.postTime = max(task.postTime, 1) // see firstPostTime
+	isUrgent, isPacket := mode == deliverNow || mode == deliverPacket, mode == deliverPacket || mode == deliverRoutinePacket
 	m.mutex.Lock()
-	needsWakeup := mode != deliverLater && m.urgentCount == 0
-	if mode == deliverPacket && len(m.tasks) >= maxMailboxLength {
+	needsWakeup := isUrgent && m.urgentCount == 0
+	if isPacket && len(m.tasks) >= maxMailboxLength {
 		m.dropCount++
 	} else {
-		m.tasks = append(m.tasks, queuedTask{run: task, postTime: now})
+		m.tasks = append(m.tasks, task)
 		if len(m.tasks) == 1 {
-			m.firstPostTime.Store(int64(now))
+			m.firstPostTime.Store(int64(task.postTime))
 		}
 	}
-	if mode != deliverLater {
+	if isUrgent {
 		m.urgentCount = len(m.tasks)
 	}
 	m.mutex.Unlock()
@@ -74,15 +89,27 @@ func (m *mailbox) post(now mesh.Time, mode delivery, task Task) {
 	}
 }
 
-// runTasks runs, in order, up to maxCount tasks that were posted by maxPostTime. That must not be after now, or an effect would precede its cause.
-func (m *mailbox) runTasks(now, maxPostTime mesh.Time, maxCount int) {
+// expediteTasks treats all queued tasks as if they had been posted with deliverNow.
+func (m *mailbox) expediteTasks() {
+	m.mutex.Lock()
+	needsWakeup := m.urgentCount == 0 && len(m.tasks) > 0
+	m.urgentCount = len(m.tasks)
+	m.mutex.Unlock()
+	if needsWakeup {
+		m.wake()
+	}
+}
+
+// runTasks runs, in order, the tasks that were posted by maxPostTime, until their weights reach maxWeight, and reports whether they did.
+// maxPostTime must not be after now, or an effect would precede its cause.
+func (m *mailbox) runTasks(now, maxPostTime mesh.Time, maxWeight int) (isBatchFull bool) {
 	if postTime := mesh.Time(m.firstPostTime.Load()); postTime == 0 || postTime > maxPostTime {
-		return
+		return false
 	}
 	m.mutex.Lock()
-	count := 0
-	for count < min(len(m.tasks), maxCount) && m.tasks[count].postTime <= maxPostTime {
-		count++
+	count, weight := 0, 0
+	for ; count < len(m.tasks) && weight < maxWeight && m.tasks[count].postTime <= maxPostTime; count++ {
+		weight += m.tasks[count].weight
 	}
 	m.batch = append(m.batch[:0], m.tasks[:count]...)
 	clear(m.tasks[:count])
@@ -105,6 +132,7 @@ func (m *mailbox) runTasks(now, maxPostTime mesh.Time, maxCount int) {
 	}
 	m.waitTime = 0
 	clear(m.batch)
+	return weight >= maxWeight
 }
 
 // getDeadline returns when runTasks has work that cannot wait.

@@ -49,7 +49,8 @@ type Set struct {
 	group    transport.Group
 	prober   *probe.Prober
 
-	hasKeptInventory bool
+	hasKeptInventory  bool
+	hasBindingBacklog bool // the latest StartStep ran a full batch of them
 
 	// The shards access these.
 	mailbox       mailbox
@@ -138,7 +139,7 @@ func (s *Set) StartStep(now mesh.Time) (isTick bool) {
 	}
 	s.detectStall(now)
 	s.mailbox.runTasks(now, now, maxCoreBatchSize)
-	s.bindings.runTasks(now, now, maxBindingBatchSize)
+	s.hasBindingBacklog = s.bindings.runTasks(now, now, maxCoreBatchSize)
 	if now < s.clock.nextTickTime {
 		return false
 	}
@@ -167,10 +168,16 @@ func (s *Set) SendTests(now mesh.Time) {
 	}
 }
 
-// FinishStep ends a wake-up of the core.
+// FinishStep ends a wake-up of the core, and makes the shards send its routine messages.
 func (s *Set) FinishStep(now mesh.Time) {
 	if s.isInline {
 		s.shards[0].transport.Advance(now)
+	}
+	for _, shard := range s.shards {
+		if shard.hasRoutinePackets {
+			shard.hasRoutinePackets = false
+			shard.mailbox.expediteTasks()
+		}
 	}
 }
 

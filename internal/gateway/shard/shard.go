@@ -46,6 +46,8 @@ type Shard struct {
 	index   int
 	thread  Thread
 	mailbox mailbox
+	// hasRoutinePackets means that Set.FinishStep must wake the thread. Only the core accesses it.
+	hasRoutinePackets bool
 	// standbyRates holds the result of standby.Controller.GetCopyRates, plus that of repair.Controller.GetRates, for the core.
 	standbyRates [mesh.MaxUplinks]atomic.Int64
 

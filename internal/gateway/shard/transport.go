@@ -26,8 +26,11 @@ func (t *Transport) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, me
 	if t.isInline {
 		return shard.transport.Send(now, path, urgency, message)
 	}
-	queued := bytes.Clone(message)
-	shard.post(now, deliverPacket, func(now mesh.Time) {
+	queued, mode := bytes.Clone(message), deliverPacket
+	if urgency == mesh.Routine { // A system call to wake the shard for each acknowledgement took a tenth of the core's time.
+		mode, shard.hasRoutinePackets = deliverRoutinePacket, true
+	}
+	shard.post(now, mode, func(now mesh.Time) {
 		if !slices.Contains(shard.restartingSites, path.Site) { // Otherwise the message is for the previous process.
 			shard.transport.Send(now, path, urgency, queued)
 		}
