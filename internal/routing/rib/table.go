@@ -74,13 +74,12 @@ func (t *Table) LookupDestination(address netip.Addr) (mesh.Destination, bool) {
 
 // FindRoute is LookupDestination with the prefix of the route, which is invalid if there is none. It is slower.
 func (t *Table) FindRoute(address netip.Addr) (prefix netip.Prefix, destination mesh.Destination) {
-	for enclosing, other := range t.routes.Supernets(netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen())) {
+	prefix, destination, isRouted := t.routes.LookupPrefixLPM(netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()))
+	for enclosing, other := prefix, destination; isRouted; {
 		if !t.IsPlannedDestination(other) {
 			return enclosing, other
 		}
-		if !prefix.IsValid() {
-			prefix, destination = enclosing, other
-		}
+		enclosing, other, isRouted = t.routes.LookupPrefixLPM(netip.PrefixFrom(enclosing.Addr(), enclosing.Bits()-1).Masked())
 	}
 	return prefix, destination
 }

@@ -27,13 +27,10 @@ type paddingRequest struct {
 	packetCount int
 }
 
-// countersReading is a valid ReportCountersRequest.
-type countersReading struct {
-	readTime  mesh.Time
-	paths     []mesh.Path
-	counters  []mesh.DataCounters          // by the index in paths
-	sentBytes map[mesh.Path]mesh.SentBytes // of the paths that have any
-	isPartial bool
+// pathReading is the latest report of one path.
+type pathReading struct {
+	counters  mesh.DataCounters
+	sentBytes mesh.SentBytes
 }
 
 // externalDataPlane implements mesh.DataPlane with the counts that one stream reports.
@@ -44,11 +41,10 @@ type externalDataPlane struct {
 	attached     mesh.DataPlane // what the core has; only the loop's goroutine accesses it
 
 	// mutex guards the reading. Each shard of a hub takes it thousands of times in a tick.
-	mutex     sync.RWMutex
-	reporter  *flowSubscriber // nil while no stream reports
-	readTime  mesh.Time       // of the latest complete reading
-	counters  map[mesh.Path]mesh.DataCounters
-	sentBytes map[mesh.Path]mesh.SentBytes // its keys are in counters
+	mutex    sync.RWMutex
+	reporter *flowSubscriber // nil while no stream reports
+	readTime mesh.Time       // of the latest complete reading
+	readings mesh.PathMap[pathReading]
 
 	// The shards add these, and updateAttachment passes them to the reporter. requestMutex is locked after mutex.
 	requestMutex sync.Mutex
@@ -58,38 +54,39 @@ type externalDataPlane struct {
 	repairs      []pathRepair
 }
 
-// decodeReading validates a report that arrived at now.
-func decodeReading(now mesh.Time, request *pathmeshv1.ReportCountersRequest) (countersReading, error) {
-	reading := countersReading{readTime: mesh.Time(request.GetBoottimeNs()), isPartial: request.GetPartial()}
-	pathCount := len(request.GetPaths())
+// validateReport checks a report that arrived at now, and returns its paths.
+func validateReport(now mesh.Time, request *pathmeshv1.ReportCountersRequest) ([]mesh.Path, error) {
+	readTime, pathCount := mesh.Time(request.GetBoottimeNs()), len(request.GetPaths())
 	switch {
-	case reading.readTime <= 0 || reading.readTime > now:
-		return reading, newInvalidArgumentf("boottime_ns is %d, expected a reading of CLOCK_BOOTTIME, which is now %d",
-			reading.readTime, now)
+	case readTime <= 0 || readTime > now:
+		return nil, newInvalidArgumentf("boottime_ns is %d, expected a reading of CLOCK_BOOTTIME, which is now %d", readTime, now)
 	case pathCount > maxPathsPerReport:
-		return reading, newInvalidArgumentf("the report has %d paths, expected at most %d; set partial to split it",
-			pathCount, maxPathsPerReport)
+		return nil, newInvalidArgumentf("the report has %d paths, expected at most %d; set partial to split it", pathCount, maxPathsPerReport)
 	}
-	reading.paths, reading.counters = make([]mesh.Path, pathCount), make([]mesh.DataCounters, pathCount)
+	paths := make([]mesh.Path, pathCount)
 	for index, entry := range request.GetPaths() {
-		path, err := decodePath(entry.GetPath())
-		if err != nil {
-			return reading, newInvalidArgumentf("paths[%d].path: %v", index, err)
+		var err error
+		if paths[index], err = decodePath(entry.GetPath()); err != nil {
+			return nil, newInvalidArgumentf("paths[%d].path: %v", index, err)
 		}
-		if err := reading.addSentBytes(path, entry.GetSentBytes()); err != nil {
-			return reading, newInvalidArgumentf("paths[%d].sent_bytes: %v", index, err)
+		if count := len(entry.GetSentBytes()); count > mesh.PriorityCount {
+			return nil, newInvalidArgumentf("paths[%d].sent_bytes: %d elements, expected at most one for each of %d priorities",
+				index, count, mesh.PriorityCount)
 		}
 		if arrivalTime := mesh.Time(entry.GetArrivalBoottimeNs()); arrivalTime < 0 || arrivalTime > now {
-			return reading, newInvalidArgumentf("paths[%d].arrival_boottime_ns is %d, expected 0 or a reading of CLOCK_BOOTTIME, which is now %d",
+			return nil, newInvalidArgumentf("paths[%d].arrival_boottime_ns is %d, expected 0 or a reading of CLOCK_BOOTTIME, which is now %d",
 				index, arrivalTime, now)
 		}
-		reading.paths[index], reading.counters[index] = path, mesh.DataCounters{
-			Sent: entry.GetSent(), Received: entry.GetReceived(), Expected: entry.GetExpected(),
-			DelayCount: entry.GetDelayCount(), DelaySum: entry.GetDelaySumUs(), JitterSum: entry.GetJitterSumUs(),
-			LatestTransit: entry.GetLatestTransitUs(), ArrivalTime: mesh.Time(entry.GetArrivalBoottimeNs()),
-		}
 	}
-	return reading, nil
+	return paths, nil
+}
+
+func decodeCounters(entry *pathmeshv1.PathCounters) mesh.DataCounters {
+	return mesh.DataCounters{
+		Sent: entry.GetSent(), Received: entry.GetReceived(), Expected: entry.GetExpected(),
+		DelayCount: entry.GetDelayCount(), DelaySum: entry.GetDelaySumUs(), JitterSum: entry.GetJitterSumUs(),
+		LatestTransit: entry.GetLatestTransitUs(), ArrivalTime: mesh.Time(entry.GetArrivalBoottimeNs()),
+	}
 }
 
 // decodePath reads the IDs and indexes of message. They need not exist in the active version, which may lag behind a binding.
@@ -113,38 +110,43 @@ func decodePath(message *pathmeshv1.Path) (mesh.Path, error) {
 
 // handleReport stores a report of subscriber's stream that arrived at now. It changes nothing if it returns an error.
 func (d *externalDataPlane) handleReport(now mesh.Time, subscriber *flowSubscriber, request *pathmeshv1.ReportCountersRequest) error {
-	reading, err := decodeReading(now, request)
+	paths, err := validateReport(now, request)
 	if err != nil {
 		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err := d.checkReadingLocked(subscriber, &reading); err != nil {
+	if err := d.checkReportLocked(subscriber, request, paths); err != nil {
 		return err
 	}
-	if d.reporter == nil {
-		d.reporter, d.counters = subscriber, make(map[mesh.Path]mesh.DataCounters)
-		d.sentBytes = make(map[mesh.Path]mesh.SentBytes)
+	d.reporter = subscriber
+	for index, path := range paths {
+		d.storeReadingLocked(path, request.GetPaths()[index])
 	}
-	for index, path := range reading.paths {
-		if counters := reading.counters[index]; counters == (mesh.DataCounters{}) {
-			delete(d.counters, path)
-		} else {
-			d.counters[path] = counters
-		}
-		if sentBytes, ok := reading.sentBytes[path]; ok && reading.counters[index] != (mesh.DataCounters{}) {
-			d.sentBytes[path] = sentBytes
-		} else {
-			delete(d.sentBytes, path)
-		}
-	}
-	if !reading.isPartial {
-		d.readTime = reading.readTime
+	if !request.GetPartial() {
+		d.readTime = mesh.Time(request.GetBoottimeNs())
 	}
 	return nil
 }
 
-func (d *externalDataPlane) checkReadingLocked(subscriber *flowSubscriber, reading *countersReading) error {
+// storeReadingLocked removes a path whose counters are all zero.
+func (d *externalDataPlane) storeReadingLocked(path mesh.Path, entry *pathmeshv1.PathCounters) {
+	counters := decodeCounters(entry)
+	if counters == (mesh.DataCounters{}) {
+		d.readings.Delete(path)
+		return
+	}
+	reading := d.readings.Get(path)
+	if reading == nil {
+		reading = new(pathReading)
+		d.readings.Set(path, reading)
+	}
+	*reading = pathReading{counters: counters}
+	copy(reading.sentBytes[:], entry.GetSentBytes())
+}
+
+// checkReportLocked takes the result of validateReport as paths.
+func (d *externalDataPlane) checkReportLocked(subscriber *flowSubscriber, request *pathmeshv1.ReportCountersRequest, paths []mesh.Path) error {
 	switch {
 	case d.hasForwarder:
 		return connect.NewError(connect.CodeFailedPrecondition, errors.New("the built-in forwarder counts the packets"))
@@ -152,15 +154,15 @@ func (d *externalDataPlane) checkReadingLocked(subscriber *flowSubscriber, readi
 		return connect.NewError(connect.CodeCanceled, errors.New("the stream has ended"))
 	case d.reporter != nil && d.reporter != subscriber:
 		return connect.NewError(connect.CodeFailedPrecondition, errors.New("another stream reports the counters until it ends"))
-	case reading.readTime < d.readTime:
-		return newInvalidArgumentf("boottime_ns is %d, expected at least the previous report's %d", reading.readTime, d.readTime)
+	case mesh.Time(request.GetBoottimeNs()) < d.readTime:
+		return newInvalidArgumentf("boottime_ns is %d, expected at least the previous report's %d", request.GetBoottimeNs(), d.readTime)
 	}
-	pathCount := len(d.counters)
-	if pathCount+len(reading.paths) <= maxCountedPaths {
+	pathCount := d.readings.Len()
+	if pathCount+len(paths) <= maxCountedPaths {
 		return nil
 	}
-	for index, path := range reading.paths {
-		if _, isKnown := d.counters[path]; !isKnown && reading.counters[index] != (mesh.DataCounters{}) {
+	for index, path := range paths {
+		if d.readings.Get(path) == nil && decodeCounters(request.GetPaths()[index]) != (mesh.DataCounters{}) {
 			pathCount++
 		}
 	}
@@ -177,7 +179,7 @@ func (d *externalDataPlane) removeSubscriber(subscriber *flowSubscriber) {
 	defer d.mutex.Unlock()
 	subscriber.hasEnded = true
 	if d.reporter == subscriber {
-		d.reporter, d.readTime, d.counters, d.sentBytes = nil, 0, nil, nil
+		d.reporter, d.readTime, d.readings = nil, 0, mesh.PathMap[pathReading]{}
 	}
 }
 
@@ -219,10 +221,12 @@ func (d *externalDataPlane) selectAttachment(now mesh.Time) mesh.DataPlane {
 }
 
 // ReadCounters implements mesh.DataPlane.
-func (d *externalDataPlane) ReadCounters(path mesh.Path) mesh.DataCounters {
+func (d *externalDataPlane) ReadCounters(path mesh.Path) (counters mesh.DataCounters) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	counters := d.counters[path]
+	if reading := d.readings.Get(path); reading != nil {
+		counters = reading.counters
+	}
 	counters.ReadTime = d.readTime
 	return counters
 }

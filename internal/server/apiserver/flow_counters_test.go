@@ -80,8 +80,8 @@ func TestInvalidReportChangesNothing(t *testing.T) {
 	} {
 		dataPlane, subscriber := newReportingFixture(t)
 		err := dataPlane.handleReport(reportTime, subscriber, request)
-		if err == nil || !strings.Contains(err.Error(), expectedText) || len(dataPlane.counters) != 1 {
-			t.Errorf("error %v and %d paths, expected %q and 1", err, len(dataPlane.counters), expectedText)
+		if err == nil || !strings.Contains(err.Error(), expectedText) || dataPlane.readings.Len() != 1 {
+			t.Errorf("error %v and %d paths, expected %q and 1", err, dataPlane.readings.Len(), expectedText)
 		}
 	}
 }
@@ -99,8 +99,8 @@ func TestOnlyOneDataPlaneReports(t *testing.T) {
 	checkError(second, "failed_precondition: another stream")
 	dataPlane.removeSubscriber(first)
 	checkError(first, "the stream has ended")
-	if err := dataPlane.handleReport(reportTime, second, newReport(reportTime)); err != nil || len(dataPlane.counters) != 0 {
-		t.Errorf("error %v and %d paths after the first stream ended, expected none", err, len(dataPlane.counters))
+	if err := dataPlane.handleReport(reportTime, second, newReport(reportTime)); err != nil || dataPlane.readings.Len() != 0 {
+		t.Errorf("error %v and %d paths after the first stream ended, expected none", err, dataPlane.readings.Len())
 	}
 	dataPlane.SendPadding(mesh.Path{Site: 1}, 10)
 	dataPlane.flushRequests()
@@ -149,15 +149,15 @@ func FuzzReportCounters(f *testing.F) {
 			return
 		}
 		dataPlane, subscriber := newReportingFixture(t)
-		previous := maps.Clone(dataPlane.counters)
+		previous := copyReadings(dataPlane)
 		err := dataPlane.handleReport(2*reportTime, subscriber, request)
-		if err != nil && (!maps.Equal(dataPlane.counters, previous) || dataPlane.readTime != reportTime) {
+		if err != nil && (!maps.Equal(copyReadings(dataPlane), previous) || dataPlane.readTime != reportTime) {
 			t.Errorf("the report failed with %v, but changed the counters", err)
 		}
 		if dataPlane.readTime < reportTime || dataPlane.readTime > 2*reportTime {
 			t.Errorf("read time %d, expected %d to %d", dataPlane.readTime, reportTime, 2*reportTime)
 		}
-		for path := range dataPlane.counters {
+		for path := range dataPlane.readings.All() {
 			if path.Site == 0 || max(path.Local, path.Remote, path.RelayIn, path.RelayOut) >= mesh.MaxUplinks {
 				t.Errorf("stored the invalid path %+v", path)
 			}
@@ -174,4 +174,12 @@ func BenchmarkReportCounters(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func copyReadings(dataPlane *externalDataPlane) map[mesh.Path]pathReading {
+	readings := map[mesh.Path]pathReading{}
+	for path, reading := range dataPlane.readings.All() {
+		readings[path] = *reading
+	}
+	return readings
 }

@@ -1,8 +1,6 @@
 package apiserver
 
 import (
-	"fmt"
-
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -13,28 +11,14 @@ type pathRateLimits struct {
 	limits mesh.RateLimits
 }
 
-// addSentBytes adds the sent_bytes field of one path.
-func (r *countersReading) addSentBytes(path mesh.Path, counts []uint64) error {
-	if len(counts) > mesh.PriorityCount {
-		return fmt.Errorf("%d elements, expected at most one for each of %d priorities", len(counts), mesh.PriorityCount)
-	}
-	if len(counts) == 0 {
-		return nil
-	}
-	if r.sentBytes == nil {
-		r.sentBytes = make(map[mesh.Path]mesh.SentBytes, len(r.paths))
-	}
-	var sentBytes mesh.SentBytes
-	copy(sentBytes[:], counts)
-	r.sentBytes[path] = sentBytes
-	return nil
-}
-
 // ReadSentBytes implements mesh.RateMeter.
 func (d *externalDataPlane) ReadSentBytes(path mesh.Path) mesh.SentBytes {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.sentBytes[path]
+	if reading := d.readings.Get(path); reading != nil {
+		return reading.sentBytes
+	}
+	return mesh.SentBytes{}
 }
 
 // SetRateLimits implements mesh.RateLimiter.

@@ -185,9 +185,9 @@ func (s *flowSubscriber) addNotification(notification flowNotification) {
 		notification.Decision.Second, notification.PreviousSecond = mesh.SecondPath{}, mesh.SecondPath{}
 	}
 	batch := s.getOpenBatch()
-	// No backlog counts spare capacity, so only a stream that has caught up reserves a full response.
-	if len(batch.notifications) == smallBatchLength && s.client != 0 && s.backlog.Load() == 0 {
-		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
+	// No backlog counts spare capacity, so a full response is reserved only by a stream that has caught up, or after a full one.
+	if len(batch.notifications) == smallBatchLength && s.client != 0 && (s.backlog.Load() == 0 || len(s.openBatches) > 1) {
+		batch.notifications = append(notificationPool.Get().(*[eventsPerResponse]flowNotification)[:0], batch.notifications...)
 	}
 	batch.notifications = append(batch.notifications, notification)
 }
@@ -255,10 +255,16 @@ func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscribe
 			return err
 		}
 		subscriber.backlog.Add(-batch.getWeight())
+		if cap(batch.notifications) == eventsPerResponse {
+			notificationPool.Put((*[eventsPerResponse]flowNotification)(batch.notifications[:eventsPerResponse]))
+		}
 		wakeup.Send(subscriber.drained)
 	}
 	return context.Cause(ctx)
 }
+
+// notificationPool holds the arrays of large batches, whose allocation took a twentieth of a hub's core.
+var notificationPool = sync.Pool{New: func() any { return new([eventsPerResponse]flowNotification) }}
 
 // The pools hold the messages of a response. Garbage collection empties the second one after a burst.
 var (
