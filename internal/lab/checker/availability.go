@@ -17,6 +17,10 @@ const (
 	// which a first contact through a NAT needs for hole punching, the handshake and P3's probe.
 	maxOpenRoundTrips = 4
 	maxOpenTime       = maxDetectionTime + maxOpenRoundTrips*maxDeliveryRoundTrip
+	// maxDoubtTime is for how long after a reboot other sites may hold the tuples that a gateway has forgotten.
+	maxDoubtTime = 35 * time.Second
+	// maxFirstAnswerTime is for how long a site that such a gateway has never heard may have been reachable.
+	maxFirstAnswerTime = 1500 * time.Millisecond
 )
 
 // checkAvailability checks that the request for flow neither waited nor was refused while a permitted path delivered.
@@ -51,10 +55,11 @@ func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wa
 			decision = &reply
 		}
 	}
-	getWaitTime := func(path mesh.Path) time.Duration {
-		return c.getSiteWaitTime(flow, path.Site, lastSite) + c.getDefaultOrderWaitTime(flow, wait, path, decision)
+	getDeadline := func(path mesh.Path, deliveryTime time.Duration) time.Duration {
+		return max(deliveryTime+c.getSiteWaitTime(flow, path.Site, lastSite)+c.getDefaultOrderWaitTime(flow, wait, path, decision),
+			c.findAffinityDeadline(flow, wait, path.Site))
 	}
-	if path, period, found := c.findOpenPath(flow, wait, wait.Start, getWaitTime); found {
+	if path, period, found := c.findOpenPath(flow, wait, wait.Start, getDeadline); found {
 		c.addFlowViolation(&c.Availability, period.End, flow.Source, flow, fmt.Sprintf(
 			"got no decision while [%s] delivered for %v from %v", c.model.FormatPath(flow.Source, path), period.Length(), period.Start))
 	}
@@ -69,7 +74,9 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 		return false
 	}
 	lookback := history.Interval{Start: max(window.Start-maxOpenTime-c.getTolerance()-1, 0), End: window.End}
-	path, period, found := c.findOpenPath(flow, lookback, window.End, func(mesh.Path) time.Duration { return maxDetectionTime })
+	path, period, found := c.findOpenPath(flow, lookback, window.End, func(_ mesh.Path, deliveryTime time.Duration) time.Duration {
+		return deliveryTime + maxDetectionTime
+	})
 	if found {
 		c.addFlowViolation(&c.Availability, refusal.Time, flow.Source, flow, fmt.Sprintf(
 			"refused with reason %v although [%s] had delivered for at least %v",
@@ -85,6 +92,32 @@ func (c *checker) getSiteWaitTime(flow *flowLog, site, lastSite mesh.SiteID) tim
 		return max(maxDetectionTime, c.model.Topology.Services[service-1].FailoverDelay)
 	}
 	return maxDetectionTime
+}
+
+// findAffinityDeadline returns until when service_affinity may keep a request that is pending during wait from site, or 0.
+// A source that has rebooted cannot know which site of a service holds a tuple. So it waits for each that is
+// silent, until the failover delay has passed since that site was last known to be reachable.
+func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, site mesh.SiteID) (deadline time.Duration) {
+	followsFirstBoot := wait.Start < maxDoubtTime
+	if flow.Destination.Service == 0 || !followsFirstBoot && !c.hadRebooted(flow.Source, wait.Start-maxDoubtTime, wait.End) {
+		return 0
+	}
+	delay := c.model.Topology.Services[flow.Destination.Service-1].FailoverDelay
+	for _, other := range c.model.ListDestinationSites(flow.Destination) {
+		if other == site {
+			continue
+		}
+		for _, outage := range c.listOutages(flow, other, wait, func(outages []history.Interval) bool { return len(outages) == 0 }) {
+			// No path counts during the source's startup, although the site may have answered then.
+			startup, _ := c.model.FindStartup(flow.Source, outage.Start)
+			noticeTime := max(outage.Start, startup.End) + maxDetectionTime
+			if outage.Start == wait.Start && c.model.FindNextSiteDelivery(other, flow.Source, wait.Start) >= outage.End {
+				noticeTime = outage.Start + maxFirstAnswerTime
+			}
+			deadline = max(deadline, noticeTime+delay)
+		}
+	}
+	return deadline
 }
 
 // getDefaultOrderWaitTime returns how much longer P4 may have made a request wait, which got decision, or none if that is nil.
@@ -124,10 +157,11 @@ func (c *checker) listConfiguredTunnels(source, site mesh.SiteID) iter.Seq[mesh.
 	}
 }
 
-// findOpenPath returns a permitted path that both ends could use for longer than getWaitTime and the round
+// findOpenPath returns a permitted path that both ends could use beyond getDeadline and the round
 // trips that open it, and that period, which is part of interval and ends no earlier than minEndTime.
 func (c *checker) findOpenPath(
-	flow *flowLog, interval history.Interval, minEndTime time.Duration, getWaitTime func(mesh.Path) time.Duration,
+	flow *flowLog, interval history.Interval, minEndTime time.Duration,
+	getDeadline func(path mesh.Path, deliveryTime time.Duration) time.Duration,
 ) (mesh.Path, history.Interval, bool) {
 	for active := range c.listDecidingPeriods(flow.Source, interval) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
@@ -139,7 +173,7 @@ func (c *checker) findOpenPath(
 				// A destination that knows nothing of the flow has no reason to open its NAT.
 				period.Start = c.findOpenTime(flow.Source, path, period.Start)
 				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
-				if period.End >= minEndTime && period.Length() > getWaitTime(path)+setupTime+c.getTolerance() {
+				if period.End >= minEndTime && period.Length() > maxDetectionTime && period.End > getDeadline(path, period.Start)+setupTime+c.getTolerance() {
 					return path, period, true
 				}
 			}

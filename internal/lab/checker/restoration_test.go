@@ -204,11 +204,22 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 				AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowBound, Path: mesh.Path{Site: fixture.DCSouth}})
 		}
 	}
+	openNewFlow := func(requestTime, instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlowTo(mesh.Destination{Service: 1}, "payment", requestTime, 90).Place(instant, mesh.Path{Site: fixture.DCSouth})
+		}
+	}
+	const cutSiteLater = "{at: 23s, for: 30s, action: partition, side: {name: dc-west}}"
 	const cutSite = "{at: 12s, for: 30s, action: partition, side: {name: dc-west}}"
 	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
-		"3 s for a silent site": {[]string{rebootSource, cutSite}, reopenAt(23), ""},
-		"6 s for a silent site": {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
-		"6 s for a live site":   {[]string{rebootSource}, reopenAt(26), "got no decision"},
+		"3 s for a silent site":                {[]string{rebootSource, cutSite}, reopenAt(23), ""},
+		"9 s for a site that fails after 3 s":  {[]string{rebootSource, cutSiteLater}, reopenAt(29), ""},
+		"10 s for a site that fails after 3 s": {[]string{rebootSource, cutSiteLater}, reopenAt(30), "got no decision"},
+		"4 s for a new flow":                   {[]string{rebootSource, cutSite}, openNewFlow(25, 29), ""},
+		"5 s for a new flow":                   {[]string{rebootSource, cutSite}, openNewFlow(25, 30), "got no decision"},
+		"4 s for a new flow without a reboot":  {[]string{cutSite}, openNewFlow(35, 39), "got no decision"},
+		"6 s for a silent site":                {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
+		"6 s for a live site":                  {[]string{rebootSource}, reopenAt(26), "got no decision"},
 	})
 }
 
