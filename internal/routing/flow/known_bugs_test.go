@@ -49,7 +49,9 @@ func TestSiteThatFailsJustAfterARebootKeepsItsTupleForTheFailoverDelay(t *testin
 	f.RunFor(config.DefaultFailoverDelay - 100*time.Millisecond)
 	current.IsPaused = false
 	f.RunFor(2 * time.Second)
-	knownbug.ExpectFailure(t, 920, f.checkSite(id, current.Site.ID))
+	if err := f.checkSite(id, current.Site.ID); err != nil {
+		t.Error(err)
+	}
 }
 
 type replaceableStorage struct{ *store.Memory }

@@ -130,6 +130,9 @@ func (t *Table) decideFlow(now mesh.Time, flow *Flow, kind EventKind) (info Info
 	}
 	class := open.key.class
 	class.MayHaveSecondPath = flow.mayHaveSecondPath
+	if holder := open.key.holder; holder != nil && !holder.IsClosed() { // A site that returns a later epoch of the group takes it over.
+		class.FormerSite = holder.Site()
+	}
 	decision := t.selectPlacement(now, class, flow.decisionTime, t.updateLiveTime(now, open.key.holder))
 	if open.isQuerying && t.awaitsAnswer(now, flow, decision) {
 		return Info{}, false

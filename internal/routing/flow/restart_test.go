@@ -121,6 +121,9 @@ func TestSiteWithoutForgottenFlowsIsAskedOnlyOnce(t *testing.T) {
 	expectEqual(t, "site of the next flow, at once", f.getInfo(f.startOpen(f.owner, f.newRequest(2))).Decision.Path.Site, f.remote.Site.ID)
 }
 
+// answerTimeout is for how long a site that a rebooted gateway has not heard yet may have been reachable.
+const answerTimeout = time.Second
+
 func TestRebootKeepsATupleAtItsSilentSiteForTheFailoverDelay(t *testing.T) {
 	t.Parallel()
 	for _, silence := range []time.Duration{config.DefaultFailoverDelay - time.Second, time.Minute} {
@@ -129,7 +132,7 @@ func TestRebootKeepsATupleAtItsSilentSiteForTheFailoverDelay(t *testing.T) {
 		setCutOff(f.Nodes[site-1], true)
 		f.owner.Reboot(t)
 		id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
-		f.RunFor(min(silence, config.DefaultFailoverDelay))
+		f.RunFor(min(silence, config.DefaultFailoverDelay+answerTimeout+200*time.Millisecond))
 		if silence > config.DefaultFailoverDelay {
 			site = 3 - site
 		} else {
@@ -167,7 +170,7 @@ func TestReopenedTupleOnADeadPathWaitsOnlyOnceBesideASilentSite(t *testing.T) {
 	f.owner.Reboot(t)
 	f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 2))
 	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
-	f.RunFor(mesh.MaxFailoverTime)
+	f.RunFor(config.DefaultFailoverDelay + answerTimeout + 200*time.Millisecond)
 	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, original.Site)
 }
 
@@ -226,6 +229,29 @@ func TestTupleKeepsItsSiteAfterALongWaitForTheReplicas(t *testing.T) {
 	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, 2)
 }
 
+// The site that the flow has left names its group first. The other then takes that group over, on a path that has failed.
+func TestReopenedTupleOnADeadPathStaysAtTheSiteThatItMovedTo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.applyEdit("update service service-1 sites=[site-1,site-2,site-3]")
+	setCutOff(f.Nodes[2], true) // Its silence leaves the holder in doubt.
+	first := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(5 * time.Second)
+	former := f.Nodes[f.getInfo(first).Decision.Path.Site-1]
+	setCutOff(former, true)
+	path := f.runUntilMove(10 * time.Second).Decision.Path
+	f.RunFor(time.Second)
+	current := f.Nodes[path.Site-1]
+	f.owner.Reboot(t)
+	setCutOff(former, false)
+	current.IsPaused, current.IsUplinkFailed[path.Remote] = true, true
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(2 * time.Second)
+	current.IsPaused = false
+	f.RunFor(5 * time.Second)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, path.Site)
+}
+
 // The first site misses the close, so both hold the flow.
 func TestRebootReturnsATupleToTheSiteThatItMovedTo(t *testing.T) {
 	t.Parallel()
@@ -241,7 +267,7 @@ func TestRebootReturnsATupleToTheSiteThatItMovedTo(t *testing.T) {
 		id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
 		f.RunFor(time.Second)
 		current.IsPaused = isCurrentSiteLost
-		f.RunFor(2 * time.Second)
+		f.RunFor(2*time.Second + answerTimeout + 200*time.Millisecond)
 		expected, other := current, former
 		if isCurrentSiteLost { // That is a decision, which the other site's return must not undo.
 			expected, other, current.IsPaused = former, current, false

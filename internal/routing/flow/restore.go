@@ -19,10 +19,9 @@ import (
 const (
 	// maxQueryTime bounds the wait for a site that has a live path, and still does not answer.
 	maxQueryTime = 30 * time.Second
-	// silenceMargin is taken off the wait for a silent site, so that the default failover delay leaves a new flow its decision within 3 s.
-	silenceMargin = 200 * time.Millisecond
-	// minAnswerTimeout replaces a shorter failover delay. It covers a handshake and a query.
-	minAnswerTimeout = time.Second
+	// answerTimeout covers a handshake and a query, or the interval between two probes. A site may have been reachable for that
+	// long after its last sign of life, so its failover delay begins only then.
+	answerTimeout = time.Second
 	// siteSearchTime is the least wait after the gateway has caught up, because nothing searches for metered and relayed paths before.
 	siteSearchTime = 700 * time.Millisecond
 	// holderTestTimeout is how long a flow waits for a round trip on the paths that a site holds it on. P5 calls that silence a failure.
@@ -115,20 +114,14 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 	if t.firstQueryTimes[site] == 0 {
 		t.firstQueryTimes[site] = now
 	}
-	silenceTime := max(t.firstQueryTimes[site].Add(-silenceMargin), t.options.Selector.GetLastRoundTripTime(site))
-	if silenceTime < flow.decisionTime {
-		silenceTime = min(silenceTime, flow.decisionTime.Add(-silenceMargin))
-	}
-	// A new tuple looks the same as a forgotten one, and must be decided within 3 s. So a longer failover delay does not apply (bug 78).
-	delay := min(max(service.FailoverDelay, minAnswerTimeout), mesh.MaxFailoverTime)
-	// Its probes may get through while its answers do not.
-	isOverdue := now.Sub(max(flow.decisionTime, t.groups.GetAnswerTime(site))) >= mesh.MaxFailoverTime-silenceMargin
-	hasWaited := (now.Sub(silenceTime) >= delay || isOverdue) && now.Sub(t.resumeTime) >= delay-silenceMargin
-	if hasWaited && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
+	silenceTime := max(t.firstQueryTimes[site], t.options.Selector.GetLastRoundTripTime(site), t.groups.GetAnswerTime(site), t.resumeTime)
+	// A new tuple looks the same as a forgotten one, and must avoid a silent site. So a longer failover delay does not apply (bug 78).
+	timeout := answerTimeout + min(service.FailoverDelay, mesh.MaxFailoverTime)
+	if now.Sub(silenceTime) >= timeout && now.Sub(t.catchUpTime) >= siteSearchTime && !t.isCatchingUp {
 		return false
 	}
 	if !t.isSiteLive(now, site) {
-		t.searchSite(now, site, silenceTime.Add(silenceMargin))
+		t.searchSite(now, site, silenceTime)
 	}
 	return true
 }
