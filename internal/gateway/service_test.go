@@ -58,3 +58,19 @@ func TestPauseShorterThanFailoverDelayKeepsServiceSite(t *testing.T) {
 		}
 	}
 }
+
+// The requests of the last 500 ms before the pause wait in the site's buffer, so it has been silent to them for longer than it was unreachable.
+func TestRiseInDelayBeforeAPauseDoesNotShortenTheFailoverDelay(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second} {
+		f, established := newServiceFixture(t)
+		slow := delayOneWay(false, delay)
+		f.Nodes[0].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{slow, slow, slow}
+		f.RunFor(delay)
+		f.Nodes[0].IsPaused = true
+		f.RunFor(2700 * time.Millisecond)
+		if site := f.decisions[established].Path.Site; site != 1 {
+			t.Errorf("delay %v: the flow is at site %d after 2.7 s of its site's pause, expected 1", delay, site)
+		}
+	}
+}

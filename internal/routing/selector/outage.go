@@ -108,7 +108,7 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 		watchSite(now, group, plan)
 	}
 	group.ReachableTime = cmp.Or(group.Site.SilenceTime, group.ReachableTime)
-	remainingTime := delay - group.getProbedTime(now, group.ReachableTime)
+	remainingTime := delay - group.getProbedTime(now, group.findUnreachableTime())
 	// Paths to or through a new process need their own setup, and are tested only from then.
 	remainingTime = max(remainingTime, min(delay, minNoticedReturn+searchTimeout)-now.Sub(group.Service.RestartTime))
 	if group.awaitsRelayedAnswer(now) {
@@ -139,6 +139,23 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	} else if remainingTime > 0 {
 		plan.EffectTime, plan.RetryTime = now.Add(remainingTime), now.Add(remainingTime)
 	}
+}
+
+// findUnreachableTime returns since when the site of g is known to have been unreachable.
+//
+// Unanswered requests do not show that while the site still sends. They may only have been delayed, by up to the
+// longest round trip that counts as delivery, and have been lost when the site failed after its last packet.
+func (g *Group) findUnreachableTime() mesh.Time {
+	var arrivalTime mesh.Time
+	for index := range g.Paths {
+		if path := &g.Paths[index]; path.IsPermittedBy(g.Policy) {
+			arrivalTime = max(arrivalTime, path.LastArrivalTime)
+		}
+	}
+	if arrivalTime.Sub(g.ReachableTime) >= mesh.MaxRoundTripAge {
+		return g.ReachableTime
+	}
+	return max(g.ReachableTime, arrivalTime)
 }
 
 // awaitsRelayedAnswer reports whether a relay has just reported a leg to the site, so that a path through it may be about to answer.
