@@ -257,6 +257,31 @@ func TestPathThatDropsAllDataFailsAtBothEnds(t *testing.T) {
 }
 
 // The test of the path has no budget, so the path stays in StateAlive while it drops the sender's probes and data.
+// The first packets of a flow are still on a slow path when its delay ends, and the receiver's counters lag.
+func TestProbesThatOvertakeDataShowNoBlackhole(t *testing.T) {
+	const delay, lagTickCount = 2 * time.Second, 8
+	for endTick := uint32(20); endTick < uint32(delay/tickInterval); endTick += 2 {
+		f := newTunnelFixture(t, mesh.DataCounters{})
+		f.sender.prober.SetDataPlane(f.sender)
+		f.sender.addedDelay = delay
+		for tick := range uint32(9 * time.Second / tickInterval) {
+			const startTick = uint32(5 * time.Second / tickInterval)
+			if tick == startTick+endTick {
+				f.sender.addedDelay, f.sender.outbox = 0, nil
+			}
+			f.sender.readings = append(f.sender.readings, mesh.DataCounters{Sent: (max(tick, startTick) - startTick) * packetsPerTick})
+			if tick < startTick+endTick+lagTickCount {
+				f.runTick(0, 0)
+			} else {
+				f.runTick(packetsPerTick, packetsPerTick)
+			}
+			if tick > startTick && f.sender.monitor.State() == StateFailed {
+				t.Fatalf("the path failed %d ticks after its first packet, and its delay ended after %d", tick-startTick, endTick)
+			}
+		}
+	}
+}
+
 func TestOneWayOutageThatEndsIsNoBlackhole(t *testing.T) {
 	f := newTunnelFixture(t, mesh.DataCounters{})
 	f.sender.prober.SetDataPlane(f.sender)
