@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/probe"
@@ -249,32 +248,4 @@ func (c *Controller) testRelayedStandbys(now mesh.Time, e *episode) {
 			c.options.Probes.Test(now, monitor)
 		}
 	}
-}
-
-// policyIndex caches the results of list for one configuration.
-type policyIndex map[policyKey][]uint32
-
-type policyKey struct {
-	priority   int
-	transports policy.TransportSet
-	isRelayed  bool
-}
-
-// list returns the IDs of the policies with priority whose flows may be copied to the path of monitor, in ascending order.
-func (x policyIndex) list(active *config.Config, priority int, monitor *probe.Monitor) []uint32 {
-	if monitor.MeteredCount > 0 && priority > policy.LowestInteractivePriority {
-		return nil
-	}
-	key := policyKey{priority, monitor.Transports, monitor.Path.IsRelayed()}
-	ids, exists := x[key]
-	if !exists {
-		for _, flowPolicy := range active.Policies.All() {
-			if flowPolicy.Priority == priority && flowPolicy.Transports.ContainsAll(key.transports) && (flowPolicy.AllowRelay || !key.isRelayed) {
-				ids = append(ids, uint32(flowPolicy.ID))
-			}
-		}
-		slices.Sort(ids)
-		x[key] = ids
-	}
-	return ids
 }

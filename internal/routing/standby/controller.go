@@ -84,7 +84,7 @@ type episode struct {
 // New returns a Controller that refuses standbys until it has a data plane.
 func New(options Options) *Controller {
 	return &Controller{
-		options: options, episodesByPath: map[mesh.Path]*episode{}, uses: map[mesh.Path]*[mesh.PriorityCount]use{}, policies: policyIndex{},
+		options: options, episodesByPath: map[mesh.Path]*episode{}, uses: map[mesh.Path]*[mesh.PriorityCount]use{}, policies: newPolicyIndex(),
 		receipts: map[mesh.Path]receipt{}, memberUses: map[mesh.Path]*[mesh.PriorityCount]use{},
 	}
 }
@@ -103,8 +103,8 @@ func (c *Controller) SetDataPlane(copier mesh.StandbyCopier) {
 
 // SetConfig activates next, whose policies apply to the running copies at once. It must follow probe.Shard.SetConfig.
 func (c *Controller) SetConfig(now mesh.Time, next *config.Config) {
+	c.policies.handleEdit(now, c.options.Config, next)
 	c.options.Config = next
-	clear(c.policies)
 	c.deleteEndedEpisodes(now)
 	for _, e := range c.episodes {
 		if e.applied != [mesh.PriorityCount]mesh.Path{} {
@@ -164,6 +164,7 @@ func (c *Controller) Tick(now mesh.Time) {
 		hasExpired := func(_ mesh.Path, uses *[mesh.PriorityCount]use) bool {
 			return !slices.ContainsFunc(uses[:], func(u use) bool { return u.isBinding(now) })
 		}
+		c.policies.expireChanges(now)
 		maps.DeleteFunc(c.uses, hasExpired)
 		maps.DeleteFunc(c.memberUses, hasExpired)
 		maps.DeleteFunc(c.receipts, func(_ mesh.Path, r receipt) bool { return !r.isCurrent(now) })
