@@ -1,9 +1,13 @@
 package gateway_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -176,4 +180,21 @@ func TestFlowWhoseRelayIsFoundLateWaitsForOneCheckOfItsTunnels(t *testing.T) {
 	id := f.requestFlow(toTarget, 0)
 	f.waitUntil(4*time.Second, "a round trip", func() bool { return f.source.Prober().FindPeer(toTarget.Site).IsReachable() })
 	f.waitUntil(mesh.MaxRoundTripAge+50*time.Millisecond, "a relayed path", func() bool { return f.decisions[id].Path.IsRelayed() })
+}
+
+// The private line answers at once. The packets that would open the preferred tunnel's NAT are lost until the signals would have backed off.
+func TestFirstFlowKeepsOpeningTheNATOfItsDefaultPath(t *testing.T) {
+	t.Parallel()
+	inventory := configtest.NewInventory(7)
+	inventory.Sites[6].Uplinks[isp].NAT, inventory.Sites[6].Uplinks[isp].Endpoint = true, netip.AddrPort{}
+	for lossDuration := 1200 * time.Millisecond; lossDuration < 2*time.Second; lossDuration += 200 * time.Millisecond {
+		f := newFixtureWithInventory(t, inventory, policy.Spec{Name: "broadband-first", DefaultPath: []policy.Transport{policy.TransportBroadband}})
+		endTime := f.Now.Add(lossDuration)
+		f.DropsDatagram = func(from, to config.RegionID, fromUplink mesh.UplinkIndex) bool {
+			return from == f.target.Site.RegionID && to == f.source.Site.RegionID && fromUplink != mpls && f.Now < endTime
+		}
+		if path := f.decisions[f.openFlow(toTarget, "broadband-first")].Path; path.Remote != isp {
+			t.Errorf("path %+v after %v of loss, expected remote uplink %d", path, lossDuration, isp)
+		}
+	}
 }

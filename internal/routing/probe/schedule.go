@@ -65,6 +65,7 @@ type demand struct {
 	boostEndTime    mesh.Time
 	throttleEndTime mesh.Time // until when the peer's budget limits the rate to RateNormal
 	noticeTime      mesh.Time // until when its reports have used their share of notices; see sendReportNotice
+	awaitEndTime    mesh.Time // see AwaitAnswer
 	firstUseTime    mesh.Time // since when it has had owned flows
 	lastUseTime     mesh.Time // when the last owned flow left
 }

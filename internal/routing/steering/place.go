@@ -54,6 +54,7 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	if len(plan.Targets) > 0 {
 		measurements.current = plan.Targets[0].PathState
 	}
+	s.awaitPreferredTunnels(plan)
 	s.requestMeasurements(now, &measurements)
 	switch plan.Reason {
 	case mesh.ReasonPending:
@@ -73,6 +74,15 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	}
 	s.cacheDecision(now, cacheKey, plan)
 	return plan.Decide(now, &plan.Targets[0])
+}
+
+// awaitPreferredTunnels keeps the signals that open a NAT from backing off on the tunnels for which plan waits by the default order.
+func (s *Steering) awaitPreferredTunnels(plan *selector.Plan) {
+	for _, path := range plan.Tests {
+		if plan.RetryTime != 0 && !path.Path.IsRelayed() && !path.IsUplinkSilent {
+			s.prober.MonitorPath(path.Path).AwaitAnswer(plan.RetryTime)
+		}
+	}
 }
 
 // AddSecondPath implements flow.Selector.
