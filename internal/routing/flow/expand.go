@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/mesh/prefetch"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 )
 
@@ -228,9 +229,19 @@ func (t *Table) finishOwnedChanges() {
 func (t *Table) continueChange(group *Group) {
 	for group.reportIndex = min(group.reportIndex, group.CountMembers()); group.reportIndex > 0 && t.changes.budget > 0; t.changes.budget-- {
 		group.reportIndex--
+		prefetchMembers(group)
 		if flow := getFlow(group.GetMember(group.reportIndex)); flow != nil && !flow.member.IsOrphan() {
 			t.reportChange(flow)
 		}
+	}
+}
+
+// prefetchMembers loads the members and flows that continueChange visits next. Their cache misses would take half of its time.
+func prefetchMembers(group *Group) {
+	const distance = 4
+	if index := group.reportIndex - distance; index >= 0 {
+		prefetch.Value(getFlow(group.GetMember(index)))
+		prefetch.Value(group.GetMember(max(index-distance, 0)))
 	}
 }
 
