@@ -67,7 +67,7 @@ func (c apiClient) SubmitEdit(edit *config.Edit) {
 
 // handleFlowEvent passes an event of the flow table to the player.
 func (n *node) handleFlowEvent(event flow.Event) {
-	n.process.charge(flowEventCost)
+	n.process.chargeFlowEvent(event.Kind)
 	id, isLabFlow := player.DecodeTuple(event.Tuple.FiveTuple())
 	if !isLabFlow || event.Kind == flow.EventSuspensionChanged { // The history records decisions, and a suspension is none.
 		return

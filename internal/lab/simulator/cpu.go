@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 // The CPU time of the daemon's loop, measured on real processes on virtual AMD EPYC cores (journal/simulated-cpu.md).
@@ -26,6 +27,10 @@ const (
 	counterReadCost = 1500 * time.Nanosecond // of one path's data counters, with their samples
 	taskCost        = time.Microsecond       // of passing a task to another thread
 	signalCost      = 3 * time.Microsecond   // of waking another thread
+
+	// The core's thread bears only these parts of flowEventCost. Other goroutines encode the report and collect the garbage.
+	coreFlowEventCost  = 3 * time.Microsecond // of the start or the end of a flow
+	coreFlowChangeCost = time.Microsecond     // of a flow that follows its group, which needs no lookup
 )
 
 // computeWakeUpCost is 0 for a thread that had no time to sleep.
@@ -40,6 +45,27 @@ func computeWakeUpCost(sleepTime time.Duration) time.Duration {
 func (p *process) charge(cost time.Duration) {
 	cost = time.Duration(float64(cost) / p.cpuSpeed)
 	p.running.idleTime += cost
+	p.cpuTime += cost
+}
+
+// chargeFlowEvent divides flowEventCost between the core's thread and the background.
+func (p *process) chargeFlowEvent(kind flow.EventKind) {
+	coreCost := coreFlowEventCost
+	if kind == flow.EventMoved || kind == flow.EventRebound || kind == flow.EventSecondPathChanged {
+		coreCost = coreFlowChangeCost
+	}
+	p.charge(coreCost)
+	p.chargeBackground(flowEventCost - coreCost)
+}
+
+// chargeBackground adds cost that the running thread does not wait for. It occupies the step's CPU core after the step.
+func (p *process) chargeBackground(cost time.Duration) {
+	if len(p.cpuIdleTimes) == 1 { // The kernel interleaves the two threads.
+		p.charge(cost)
+		return
+	}
+	cost = time.Duration(float64(cost) / p.cpuSpeed)
+	p.backgroundTime += cost
 	p.cpuTime += cost
 }
 
@@ -80,7 +106,8 @@ func (p *process) runNextStep() {
 	p.running = next
 	next.runStep()
 	p.running = nil
-	p.cpuIdleTimes[slices.Index(p.cpuIdleTimes, slices.Min(p.cpuIdleTimes))] = next.idleTime
+	p.cpuIdleTimes[slices.Index(p.cpuIdleTimes, slices.Min(p.cpuIdleTimes))] = next.idleTime + p.backgroundTime
+	p.backgroundTime = 0
 }
 
 func (n *node) recordUsage(now time.Duration) {
