@@ -51,9 +51,17 @@ type lineRates struct {
 
 // insertLine routes the packets from and to the "isp" uplink of site through a new accessLine.
 func (m *testMesh) insertLine(site *testSite, rates lineRates, conditions lineConditions) *accessLine {
+	return m.insertUplinkLine(site, slices.Index(uplinkNames, "isp"), rates, conditions)
+}
+
+// uplinkNames are those of a site with both uplinks, by index.
+var uplinkNames = []string{"mpls", "isp"}
+
+func (m *testMesh) insertUplinkLine(site *testSite, uplinkIndex int, rates lineRates, conditions lineConditions) *accessLine {
 	line := &accessLine{underlay: m.underlay, conditions: conditions}
-	for index, selector := range []string{fmt.Sprintf("to 198.19.%d.2", site.id), fmt.Sprintf("iif isp%d", site.id)} {
-		number := 1000 + 2*int(site.id) + index
+	selectors := []string{fmt.Sprintf("to 198.%d.%d.2", 18+uplinkIndex, site.id), fmt.Sprintf("iif %s%d", uplinkNames[uplinkIndex], site.id)}
+	for index, selector := range selectors {
+		number := 1000*(len(uplinkNames)-uplinkIndex) + 2*int(site.id) + index
 		name := fmt.Sprint("line", number)
 		go line.relayPackets(m.underlay.createTUN(name), uint64(number))
 		// The reverse path filter drops the packets of a device without an address.

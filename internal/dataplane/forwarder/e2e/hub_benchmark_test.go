@@ -65,9 +65,7 @@ func startHubMesh(b *testing.B, branchCount int, capacity units.Rate) *hubMesh {
 	// Like a server's NIC, the hub's uplink has several receive queues. One would limit it to what one core receives.
 	m.hub.gateway.runScript("ethtool --set-channels mpls rx %d", runtime.NumCPU())
 	m.underlay.runScript("ethtool --set-channels mpls%d tx %d", hubSite, runtime.NumCPU())
-	if *hubCores != "" {
-		m.hub.commandPrefix = fmt.Sprintf("taskset --cpu-list %q", *hubCores)
-	}
+	m.hub.setCores(*hubCores)
 	m.startDaemons()
 	for _, branch := range m.branches {
 		m.waitForPing(branch.host, m.hub.getHostAddress())

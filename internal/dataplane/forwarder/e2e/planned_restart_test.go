@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -88,18 +88,26 @@ func TestRestartInPlaceKeepsTheDevicesOfSegments(t *testing.T) {
 	m.client.gateway.runScript("%s | diff %q/devices -", listDevices, m.client.directory)
 }
 
-// measureStalls returns a function that reports the longest time between two reads of connection since its last call.
+// measureStalls returns a function that reports the longest time without a read of connection since its last call, including the present one.
 func measureStalls(connection net.Conn) (takeLongest func() time.Duration) {
-	var longest atomic.Int64
+	var mutex sync.Mutex
+	readTime, longest := time.Now(), time.Duration(0)
 	go func() {
-		for buffer, readTime := make([]byte, 1<<16), time.Now(); ; readTime = time.Now() {
+		for buffer := make([]byte, 1<<16); ; {
 			if _, err := connection.Read(buffer); err != nil {
 				return
 			}
-			longest.Store(max(longest.Load(), int64(time.Since(readTime))))
+			mutex.Lock()
+			readTime, longest = time.Now(), max(longest, time.Since(readTime))
+			mutex.Unlock()
 		}
 	}()
-	return func() time.Duration { return time.Duration(longest.Swap(0)) }
+	return func() (stall time.Duration) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		stall, longest = max(longest, time.Since(readTime)), 0
+		return stall
+	}
 }
 
 func writePeriodically(connection net.Conn, size int, interval time.Duration) {
@@ -129,18 +137,13 @@ func BenchmarkPlannedRestart(b *testing.B) {
 func (m *testMesh) measureRestarts(b *testing.B, restartsByName map[string]func()) {
 	const downloadPort = 5300
 	var listener net.Listener
-	var call, download net.Conn
 	m.server.host.runInside(func() (err error) { listener, err = net.Listen("tcp", fmt.Sprint(":", downloadPort)); return err })
-	m.client.host.runInside(func() (err error) { call, err = net.Dial("udp", fmt.Sprint(serverIPv4, ":", voicePort)); return err })
-	m.client.host.runInside(func() (err error) {
-		download, err = net.Dial("tcp", fmt.Sprint(serverIPv4, ":", downloadPort))
-		return err
-	})
+	call, download := m.dialServer("udp", voicePort), m.dialServer("tcp", downloadPort)
 	source, err := listener.Accept()
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.Cleanup(func() { _, _, _, _ = listener.Close(), call.Close(), download.Close(), source.Close() })
+	b.Cleanup(func() { _, _ = listener.Close(), source.Close() })
 	m.server.host.serveEcho(voicePort)
 	go writePeriodically(call, 160, 2*time.Millisecond)
 	go writePeriodically(source, 5000, 2*time.Millisecond)

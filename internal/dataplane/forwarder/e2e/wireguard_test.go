@@ -17,46 +17,58 @@ import (
 // The guard permits no other route for those of the mesh.
 const wireGuardSubnet = 128
 
+const firstWireGuardPort = 51820
+
 // wireGuardNetwork is the sites that run wireguard-go beside the forwarder, on the uplink "mpls".
 type wireGuardNetwork []*testSite
 
-// figures holds the results of one measurement by unit.
-type figures map[string]float64
-
 // startWireGuard connects hub to each of branches. Traffic takes those tunnels only during compareTunnels.
 func (m *testMesh) startWireGuard(hub *testSite, branches []*testSite) wireGuardNetwork {
-	m.startWireGuardDevice(hub, branches...)
+	m.routeThroughWireGuard(hub, branches...)
 	for _, branch := range branches {
-		m.startWireGuardDevice(branch, hub)
+		m.routeThroughWireGuard(branch, hub)
 	}
 	return append(wireGuardNetwork{hub}, branches...)
 }
 
-// startWireGuardDevice runs the wireguard-go version of go.mod, with its default MTU.
-func (m *testMesh) startWireGuardDevice(site *testSite, peers ...*testSite) {
+// routeThroughWireGuard gives site and its host addresses in wireGuardSubnet, and routes those of peers through a new device.
+func (m *testMesh) routeThroughWireGuard(site *testSite, peers ...*testSite) {
+	var peerSettings string
+	for _, peer := range peers {
+		peerSettings += formatWireGuardPeer(peer, 0, fmt.Sprintf("10.%d.%d.0/24", wireGuardSubnet, peer.id))
+	}
+	device := m.startWireGuardDevice(site, 0, peerSettings)
+	site.gateway.runScript("ip route add 10.%[1]d.0.0/16 dev %[3]s; ip address add 10.%[1]d.%[2]d.1/24 dev lan", wireGuardSubnet, site.id, device)
+	site.host.runScript("ip address add 10.%[1]d.%[2]d.2/24 dev lan; ip route add 10.%[1]d.0.0/16 via 10.%[1]d.%[2]d.1 congctl cubic",
+		wireGuardSubnet, site.id)
+}
+
+// formatWireGuardPeer returns the settings for the device of peer on the uplink with uplinkIndex.
+func formatWireGuardPeer(peer *testSite, uplinkIndex int, allowedPrefix string) string {
+	return fmt.Sprintf("public_key=%x\nendpoint=198.%d.%d.2:%d\nallowed_ip=%s\n",
+		configtest.SiteKey(peer.id).Public().Exchange, 18+uplinkIndex, peer.id, firstWireGuardPort+uplinkIndex, allowedPrefix)
+}
+
+// startWireGuardDevice runs the wireguard-go version of go.mod with its default MTU, and returns the device's name.
+func (m *testMesh) startWireGuardDevice(site *testSite, uplinkIndex int, peerSettings string) (device string) {
 	program := buildProgram(m.tb, "golang.zx2c4.com/wireguard", "-ldflags=-X golang.zx2c4.com/wireguard/ipc.socketDirectory="+buildDirectory)
-	site.wireGuard = site.gateway.startScript("exec %s %q --foreground wg%d", site.commandPrefix, program, site.id)
-	address := &net.UnixAddr{Name: filepath.Join(buildDirectory, fmt.Sprintf("wg%d.sock", site.id))}
+	device = fmt.Sprintf("wg%d-%d", site.id, uplinkIndex)
+	site.wireGuard = site.gateway.startScript("exec %s %q --foreground %s", site.commandPrefix, program, device)
+	address := &net.UnixAddr{Name: filepath.Join(buildDirectory, device+".sock")}
 	var connection *net.UnixConn
 	waitUntil(m.tb, "wireguard-go", func() bool {
 		connection, _ = net.DialUnix("unix", nil, address)
 		return connection != nil
 	})
 	defer connection.Close()
-	fmt.Fprintf(connection, "set=1\nprivate_key=%x\nlisten_port=51820\n", configtest.SiteKey(site.id).ExchangeKey())
-	for _, peer := range peers {
-		fmt.Fprintf(connection, "public_key=%x\nendpoint=198.18.%[2]d.2:51820\nallowed_ip=10.%[3]d.%[2]d.0/24\n",
-			configtest.SiteKey(peer.id).Public().Exchange, peer.id, wireGuardSubnet)
-	}
-	fmt.Fprintln(connection)
+	fmt.Fprintf(connection, "set=1\nprivate_key=%x\nlisten_port=%d\n%s\n",
+		configtest.SiteKey(site.id).ExchangeKey(), firstWireGuardPort+uplinkIndex, peerSettings)
 	_ = connection.CloseWrite()
 	if reply, err := io.ReadAll(connection); !strings.HasPrefix(string(reply), "errno=0") {
 		m.tb.Fatalf("configure wireguard-go: reply %q, error %v", reply, err)
 	}
-	site.gateway.runScript("ip link set dev wg%[2]d up; ip route add 10.%[1]d.0.0/16 dev wg%[2]d; ip address add 10.%[1]d.%[2]d.1/24 dev lan",
-		wireGuardSubnet, site.id)
-	site.host.runScript("ip address add 10.%[1]d.%[2]d.2/24 dev lan; ip route add 10.%[1]d.0.0/16 via 10.%[1]d.%[2]d.1 congctl cubic",
-		wireGuardSubnet, site.id)
+	site.gateway.runScript("ip link set dev %s up", device)
+	return device
 }
 
 // compareTunnels calls measure alternately through the forwarder and through wireguard-go, and reports the medians.
