@@ -98,8 +98,9 @@ func (c *checker) getSiteWaitTime(flow *flowLog, site, lastSite mesh.SiteID) tim
 // A source that has rebooted cannot know which site of a service holds a tuple. So it waits for each that is
 // silent, until the failover delay has passed since that site was last known to be reachable.
 func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, site mesh.SiteID) (deadline time.Duration) {
-	followsFirstBoot := wait.Start < maxDoubtTime
-	if flow.Destination.Service == 0 || !followsFirstBoot && !c.hadRebooted(flow.Source, wait.Start-maxDoubtTime, wait.End) {
+	// A first boot counts as a reboot, and a process that starts before that doubt has ended inherits it.
+	doubt := history.Interval{Start: wait.Start - maxDoubtTime, End: wait.End}
+	if flow.Destination.Service == 0 || doubt.Start >= 0 && !c.model.WasStopped(flow.Source, doubt) {
 		return 0
 	}
 	delay := c.model.Topology.Services[flow.Destination.Service-1].FailoverDelay
