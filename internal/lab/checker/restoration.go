@@ -128,12 +128,11 @@ func (c *checker) isUnreportedMove(flow *flowLog, index int, peerMove pathEvent)
 // findBindingStates reports whether site may have held a binding of flow when restoration took effect, and whether it may have held none.
 func (c *checker) findBindingStates(flow *flowLog, site mesh.SiteID, restoration history.SiteFlowEvent) (mayBeBound, mayBeUnbound bool) {
 	earliestTime, mayBeUnbound := c.getEffectWindow(flow, restoration).Start, true
-	queryTime := earliestTime - c.model.MeasureRoute(newAlternativeRoute(flow.Source, restoration.Path), earliestTime).Latency()
 	for _, event := range flow.Events {
 		switch {
 		case event.Site != site:
-		case queryTime <= event.Time && event.Time < earliestTime && !event.HasPath() && !c.model.IsRunning(site, event.Time):
-			mayBeUnbound = true // The site stopped while its answer may have been in flight, so mayBeBound stays.
+		case event.Time < earliestTime && !event.HasPath() && c.mayHaveAnsweredBeforeStop(flow.Source, site, event.Time, earliestTime):
+			mayBeUnbound = true // mayBeBound stays.
 		case event.Time < earliestTime:
 			mayBeBound, mayBeUnbound = event.HasPath(), !event.HasPath()
 		case !event.HasPath() && c.getEffectWindow(flow, event).Start < restoration.Time:
@@ -141,6 +140,22 @@ func (c *checker) findBindingStates(flow *flowLog, site mesh.SiteID, restoration
 		}
 	}
 	return mayBeBound, mayBeUnbound
+}
+
+// mayHaveAnsweredBeforeStop reports whether site stopped at stopTime, during a round trip from source that ended at answerTime.
+//
+// P5 counts a binding as of the peer's answer. The source sees the same whether or not the peer stops just after it, and must stay on the
+// peer's paths if it does not, even on one that an edit has forbidden. So no gateway could keep P5 under any other reading.
+func (c *checker) mayHaveAnsweredBeforeStop(source, site mesh.SiteID, stopTime, answerTime time.Duration) bool {
+	if c.model.IsRunning(site, stopTime) {
+		return false
+	}
+	for path := range c.model.GetUnloadedSnapshot(stopTime-1).Paths(source, site, nil) {
+		if answerTime-stopTime <= c.model.MeasureRoute(newAlternativeRoute(source, path), stopTime-1).Latency() {
+			return true
+		}
+	}
+	return false
 }
 
 // findRebootTime returns the first end, after startTime, of a kill that reboots site, or scenario.Forever.

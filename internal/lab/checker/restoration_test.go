@@ -159,15 +159,16 @@ func TestBindingCountsForARoundTripAfterItsSiteStops(t *testing.T) {
 	restore := func(b *fixture.Builder) {
 		restoreFlow(b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath), fixture.MPLSPath, mesh.ReasonWithinSLA)
 	}
-	listEvents := func(killTime string) []string {
+	listEvents := func(killTime, slowCarrier string) []string {
 		return []string{
-			loseSourceDisk, "{at: 15s, for: 9s, action: degrade, uplinks: {name: east-1, carrier: mpls}, delay: 200ms}",
+			loseSourceDisk, "{at: 15s, for: 9s, action: degrade, uplinks: {name: east-1, carrier: " + slowCarrier + "}, delay: 200ms}",
 			"{at: " + killTime + ", for: 9s, action: kill, sites: {name: dc-west}}",
 		}
 	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
-		"0.2 s before the restoration": {listEvents("19.9s"), restore, ""},
-		"1.1 s before the restoration": {listEvents("19s"), restore, "had lost its disk"},
+		"0.2 s before the restoration": {listEvents("19.9s", "mpls"), restore, ""},
+		"answer on another path":       {listEvents("19.9s", "lte"), restore, ""},
+		"1.1 s before the restoration": {listEvents("19s", "mpls"), restore, "had lost its disk"},
 	})
 }
 
