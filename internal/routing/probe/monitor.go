@@ -156,6 +156,9 @@ func (m *Monitor) IsOverdue(now mesh.Time) bool {
 	return m.test.requestCount > 0 && now.Sub(m.test.startTime) >= min(m.Timeout(now), maxDownTimeout)
 }
 
+// OutlastsTests reports whether the path is so slow that a test ends in StateDown before its answer can arrive.
+func (m *Monitor) OutlastsTests() bool { return m.roundTrip >= maxDownTimeout }
+
 // AwaitsFirstAnswer reports whether flows were restored on the path so recently that a long round trip explains its StateDown.
 // That ends early enough before the deadline for a search and a test of the next path.
 func (m *Monitor) AwaitsFirstAnswer(now mesh.Time) bool {

@@ -87,7 +87,9 @@ func (c *Controller) reviewCandidates(now mesh.Time, e *episode) {
 		isDisjoint := tunnel.Local != path.Local && tunnel.Remote != path.Remote
 		isPresumedAlive := isDisjoint && !monitor.IsFallback() && isAlive && !monitor.IsOverdue(now) && !probes.CrossesSilentLink(now, monitor)
 		isReportedAlive := e.received.Answered.Contains(tunnel) && now.Sub(monitor.LastArrivalTime()) < maxRoundTripAge
-		if (hasAnswered || isReportedAlive || isPresumedAlive) && !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) {
+		// Each test of a very slow tunnel would replace it although it works (P5), and its copies would arrive seconds late.
+		isUsable := !c.isExcluded(e, tunnel) && !probes.IsDrained(monitor) && !monitor.OutlastsTests()
+		if (hasAnswered || isReportedAlive || isPresumedAlive) && isUsable {
 			estimate := monitor.Estimate(now)
 			e.candidates = append(e.candidates, candidate{monitor, estimate.Lower.LossPercent > lossyPercent, estimate.Mean.LatencyMs})
 		}

@@ -124,6 +124,16 @@ func TestFailedStandbyIsReplacedAndAWorkingOneIsKept(t *testing.T) {
 	}
 }
 
+// Every test of such a tunnel times out, so it would be replaced and chosen again and again (P5).
+func TestTunnelThatIsSlowerThanItsTestsIsNoStandby(t *testing.T) {
+	f := newFixture(t, hubSite, lightRates)
+	f.ispDelay = 1300 * time.Millisecond
+	f.runFor(mesh.MaxMeasurementAge)
+	f.isTunnelFailed[mpls][mpls] = true
+	f.waitForStandby(mesh.MaxFailoverTime, session, f.newTunnel(lte))
+	f.expectStandbyFor(2*mesh.MaxMeasurementAge, backup, noStandby)
+}
+
 // No other site has the same reason to copy, so no grant is needed.
 func TestBranchesCopyAllFlowsOfASilentUplink(t *testing.T) {
 	f := newFixture(t, branchSite, standby.Rates{session: 5 * units.Mbit, backup: 5 * units.Mbit})

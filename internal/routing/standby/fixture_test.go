@@ -3,6 +3,7 @@ package standby_test
 import (
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -57,7 +58,8 @@ type fixture struct {
 	owner, chooser *site
 	rates          standby.Rates
 	featureLevel   config.FeatureLevel
-	inFlight       []delivery
+	inFlight       []delivery    // in order of arrival
+	ispDelay       time.Duration // added in each direction on the owner's isp uplink
 
 	// isTunnelFailed is indexed by the uplinks of owner and of chooser.
 	isTunnelFailed [mesh.MaxUplinks][mesh.MaxUplinks]bool
@@ -112,7 +114,12 @@ func (s *site) SendProbe(now mesh.Time, path mesh.Path, _ mesh.Urgency, _ mesh.M
 		ownerPath = path.Reverse(s.id)
 	}
 	if path.Site == s.peer.id && !f.isTunnelFailed[ownerPath.Local][ownerPath.Remote] {
-		f.inFlight = append(f.inFlight, delivery{now.Add(oneWayDelay), s.peer, path.Reverse(s.id), slices.Clone(message)})
+		arrivalTime := now.Add(oneWayDelay)
+		if ownerPath.Local == isp {
+			arrivalTime = arrivalTime.Add(f.ispDelay)
+		}
+		index := sort.Search(len(f.inFlight), func(index int) bool { return f.inFlight[index].arrivalTime > arrivalTime })
+		f.inFlight = slices.Insert(f.inFlight, index, delivery{arrivalTime, s.peer, path.Reverse(s.id), slices.Clone(message)})
 	}
 	return true
 }
