@@ -254,7 +254,7 @@ such faults are rare in these schedules, not that none remains.
 With its minimum of 24 branches, `make demo` on two cores was not valid in 2 of 3 runs: the emulator lagged during the cold start. One run of
 `84358cb` failed too. With 12 branches, 4 of 4 runs were valid, with at most 0.07% of packets late, so that became the minimum.
 
-## Violations of `b71d5f2`
+## Violations of build A
 
 Five seeds with 70 real processes had violations. Their records were not kept, so four were run again, on a loaded machine.
 
@@ -269,4 +269,6 @@ Five seeds with 70 real processes had violations. Their records were not kept, s
 ## An offer of another site
 
 `peer_dwell` failed in 3 of 6 runs of the audit's own test. The offer of another site is a binding there, and new decisions replaced its paths
-three times in 330 ms. Since 0b3346c no other offer replaces it for 1.1 s, and 22 of 22 runs had no violation.
+three times in 330 ms. Since build B no other offer replaces it for 1.1 s, and 22 of 22 runs had no violation.
+
+Builds A and B are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

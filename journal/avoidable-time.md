@@ -19,7 +19,7 @@ Rate limits were 18% of the time of all flows.
 
 ## What each change gained
 
-`738b57f` has every variant behind a switch, and `d8c43fd` removes them. The figures are the scores *without* one change over those with all
+Build A has every variant behind a switch, and build B removes them. The figures are the scores *without* one change over those with all
 of them, on about 115 paired runs. One flow that is bound for 30 s can double a run, so **differences under about 0.03 are noise**.
 Changes with such figures were kept for the cases in the flow listings that they remove, and are not shown to raise the score.
 
@@ -55,7 +55,7 @@ These were measured the other way round, as the scores *with* the change:
 |---|--:|--:|---|
 | Delete the pause of copies on a path with a queue (c) | 0.90 | 0.99 | Yes |
 | Keep a disjoint tunnel ready, so that a call starts on its pair (k); 4% more control traffic | 0.93 | 0.95 | Except to relays |
-| No throttling for the loss of a line under a fifth of its capacity (`8a0192b`, 288 runs); `light-line-loss` 0.50% to 0.32% | 0.99 | 0.97 | Yes |
+| No throttling for the loss of a line under a fifth of its capacity (288 runs); `light-line-loss` 0.50% to 0.32% | 0.99 | 0.97 | Yes |
 | A breach at a lower bound of 0.3 of the limit (s3) | 1.04 | 0.98 | No |
 | Twice the evidence from every target (l2) | 1.04 | 1.01 | No |
 | The mean loss of the most significant group, not the highest (m) | 1.03 | 0.99 | No |
@@ -65,7 +65,7 @@ is kept for the dwell time. Replacing an active second path only in doubt gave 0
 
 ## Together
 
-`8a0192b` before its rebase, against `8cc6744`, on 16 seeds. A few unrelated commits lie between them.
+Build C before its rebase, against build D, on 16 seeds. A few unrelated commits lie between them.
 The scores are 0.80 and 0.91, with the same metered bytes, 14% more control traffic and no violation in 288 runs.
 
 | Family | Critical % | All % |
@@ -79,7 +79,7 @@ The scores are 0.80 and 0.91, with the same metered bytes, 14% more control traf
 | `bufferbloat` | 0.38 to 0.29 | **1.95 to 2.17** |
 | `noisy-day` | 0.019 to 0.014 | **0.138 to 0.188**, from the rate limits of one seed |
 
-Congested trunks had passed for a core fault. `bb94ced` corrects that: 0.50% to 0.28% of critical time on six seeds of `excess-demand`, and 0.19% to 0.15% on
+Congested trunks had passed for a core fault. Build E corrects that: 0.50% to 0.28% of critical time on six seeds of `excess-demand`, and 0.19% to 0.15% on
 the four worst of `herd`, which had 0.10% at first. Those seeds were chosen for their results, and the whole suite was not repeated.
 Restoring the pause, or sending no bursts into congestion, did not help.
 
@@ -94,23 +94,23 @@ Restoring the pause, or sending no bursts into congestion, did not help.
 
 ## A second attempt
 
-It **did not move the scores**: 0.146% to 0.148% and 0.718% to 0.711% from `4fe42f9` to `1fad5d5`, on 54 runs of reporting seeds at 40 gateways and the real CPU speed.
+It **did not move the scores**: 0.146% to 0.148% and 0.718% to 0.711% from build F to build G, on 54 runs of reporting seeds at 40 gateways and the real CPU speed.
 Metered data rose from 31 to 36 MB a run, nearly all in two seeds of `bufferbloat`. Other changes lie between those commits.
 Other figures are from 40 gateways, free CPU and 5 tuning seeds of the families that a change concerns, unless stated. One flow can double a family's mean.
-`26ab6a7` has most variants as patches.
+Build H has most variants as patches.
 
 | Regression since `a5dadaf`, at `--scale 0.02` | Cause |
 |---|---|
 | `veltora`: 142 to 161 kbit/s of control traffic | Keeping a disjoint tunnel ready; 141 without. Kept, for its 7% of the critical score |
-| `cellular-rush`: 1.86% on seed 1 | Searches from cellular (1.56% without), and the cap on an experiment's cuts (1.54% without). `2213b8a` ends the futile searches: 1.66%. Lifting the cap for thin flows gained nothing on two other seeds |
+| `cellular-rush`: 1.86% on seed 1 | Searches from cellular (1.56% without), and the cap on an experiment's cuts (1.54% without). Build I ends the futile searches: 1.66%. Lifting the cap for thin flows gained nothing on two other seeds |
 
 At `--scale 0.03`, seed 2 of `cellular-rush` collapses in both releases (7.9% and 7.6%): loss provokes about 2 Mbit/s of probes on a trunk of 6.6 Mbit/s.
 Never undoing cuts above 25% loss did not end that. Seed 4 has 5.8% in `a5dadaf` and 1.7% now.
 
 | Kept | Gain alone |
 |---|---|
-| A critical flow tests, compares and offers its target at once (`3f12a9c`) | Mean p99 of the herding test without redundancy, on six seeds: 1,346 to 1,199 ms; the offer alone gave 1,288. Ten seeds of the final code have 1,040 to 1,293 ms |
-| Draws avoid a throttled path and its uplinks (`1fad5d5`; reverted, because `bufferbloat` used up to 63% more metered data) | `veltora` at `--scale 0.05` without its busiest trunk: 2.63% to 1.98% for all flows on five reporting seeds, one of them worse. The family `herd`: 1.17% to 0.81% |
+| A critical flow tests, compares and offers its target at once | Mean p99 of the herding test without redundancy, on six seeds: 1,346 to 1,199 ms; the offer alone gave 1,288. Ten seeds of the final code have 1,040 to 1,293 ms |
+| Draws avoid a throttled path and its uplinks (reverted, because `bufferbloat` used up to 63% more metered data) | `veltora` at `--scale 0.05` without its busiest trunk: 2.63% to 1.98% for all flows on five reporting seeds, one of them worse. The family `herd`: 1.17% to 0.81% |
 | Except on an uplink that local transfers fill | Without this, `bufferbloat` went from 0.196% to 0.258% of critical time; with it, 0.231%. Those six reporting seeds prompted it, and one still has 825 MB of metered data for 506. Ten other seeds have 0.96 of the critical time, 1.11 of all, and the same metered data |
 
 | Rejected (switch) | Result, as ratios of critical and all time unless stated |
@@ -129,8 +129,8 @@ Never undoing cuts above 25% loss did not end that. Seed 4 has 5.8% in `a5dadaf`
 | The passive end answers idle probes in the next tick, which keeps idle tunnels ready | 0.97 and 1.01 on the whole suite. Most peers are active at both ends |
 | Delete five rules together (d2345); only `recentUseDuration` (d) | 1.07 and 1.08; 1.02 and 1.02 |
 
-So no constant was deleted. The named constants of `internal/routing`, without enumerations, number 216 in `a5dadaf` and 265 in `1fad5d5`.
-The baselines stay in the gateway, because `strategy` is a released setting and the lab's real processes need it. `935af76` puts their selection rules in one file.
+So no constant was deleted. The named constants of `internal/routing`, without enumerations, number 216 in `a5dadaf` and 265 in build G.
+The baselines stay in the gateway, because `strategy` is a released setting and the lab's real processes need it. Build J puts their selection rules in one file.
 
 `equal-paths` has 0.50 and 0.15 moves per flow-hour on seeds 1 and 3. In `carrier-outage` at `--scale 0.02`, 2 of 365 flows are on cellular 60 s after the repair.
 
@@ -176,3 +176,5 @@ The saved baselines dated from before path groups, and `make suite-check` would 
 
 No other family is above 1.02. The model of hub load changed between the two, so the second column is the fair one.
 **The regression in `herd` is not gone.** That family was at 0.56 to 0.72 after the changes to [rate control](herding.md), and is at 2.04 again after later changes of timing. The new baseline no longer shows it.
+
+Builds A to J are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

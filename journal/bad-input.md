@@ -53,7 +53,7 @@ Most have one pattern: a protection (budget, stall handling, a down mark) had no
 - The policy file test first allowed 128 MB. The race detector raises the alias case from 93 to 135 MB, so it allows 192 MB.
 - The mutated-message test first required a particular uplink afterwards. False rates may change a ranking, so it requires a path within the SLA.
 
-## Before the third release
+## Before release 0.3
 
 `go test` runs only a fuzz target's seeds, so a target can break unnoticed. All 61 ran for 12 s on one core, and three failed:
 

@@ -8,5 +8,5 @@
 
 **Fix.** The hazard `removed-prefixes`, and a guard that lasts until `prefix release`: see [removed-prefixes.md](removed-prefixes.md).
 
-**Test.** The prefix cases of `TestReviewNamesWhatAnEditNewlyHarms` fail on the second release. `TestRemovedPrefixesStayGuardedUntilReleased` covers the packets; it was not run again without the fix.
+**Test.** The prefix cases of `TestReviewNamesWhatAnEditNewlyHarms` fail on release 0.2. `TestRemovedPrefixesStayGuardedUntilReleased` covers the packets; it was not run again without the fix.
 The script now counts 0 cleartext packets.

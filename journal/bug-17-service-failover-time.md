@@ -1,6 +1,6 @@
 # Bug 17: a flow left its service site at the wrong time
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release. Simulated runs showed the late bindings.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2. Simulated runs showed the late bindings.
 
 **How it showed.** With a `failover_delay` of 20 s, flows left after 11 s or 31 s. A restart returned flows to a site that had been removed from the service. Bindings arrived late after a restart.
 

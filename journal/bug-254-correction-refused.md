@@ -16,7 +16,7 @@ The endpoint counts as heard while all tunnels of that uplink answer. On real pr
 With the former ports blocked in either direction it waited, and edits still committed after a restart of all three. `replica status` shows a postponed revert in the leader's row.
 
 **Given up.** A change of every working uplink of a needed replica waits for a fourth replica if no packet can test it first: the endpoint cannot be bound beside the present one,
-or a peer runs the second release, which has no such probe.
+or a peer runs release 0.2, which has no such probe.
 Take two meshes with two replicas down, in one of which a firewall blocks that endpoint. No packet uses it, so all gateways have the same inputs.
 The change is due in one, and ends all edits in the other, which is bug 8. The contract forbids the second, and a refusal or a postponed revert loses nothing.
 Expected failure: `TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes`.

@@ -7,7 +7,7 @@
 **Fix.** Until its answer arrives, a slow tunnel and a dead one look the same. So the flow waits for 2.5 s after the first answer, the longest round trip that P3 accepts, and keeps testing the preferred tunnels.
 It waits only about 1 s for an uplink that is known to have been silent for 2.5 s, unless the whole site has just returned.
 
-**Cost.** The first flow to a site across a failed trunk, or between two symmetric NATs, waits up to 2.9 s. It was 1.15 s in the second release. Flows that arrive after the first answer do not wait.
+**Cost.** The first flow to a site across a failed trunk, or between two symmetric NATs, waits up to 2.9 s. It was 1.15 s in release 0.2. Flows that arrive after the first answer do not wait.
 
 **Tests.** `TestFirstFlowWaitsASecondForItsDefaultPath` and `TestFirstFlowWaitsForAVerySlowDefaultPath` failed without the fix. `TestFirstFlowWaitsForADefaultPathThatBecameSlowDuringAnOutage` failed without its last condition.
 

@@ -23,7 +23,7 @@ It resumes with its ID when it moves, or when an edit permits its path. Flow API
 
 **Cost.** The flow loses its packets where it used to work. A data plane of the Flow API must obey the new field. The lab's modelled data plane ignores it.
 
-**Given up: a site of the second release.** The owner's direction stops in any case. For the other, the owner controls only the binding and the rate reports, and each choice breaks a promise.
+**Given up: a site of release 0.2.** The owner's direction stops in any case. For the other, the owner controls only the binding and the rate reports, and each choice breaks a promise.
 The functions are those of `a5dadaf`.
 
 | The site holds | Result |

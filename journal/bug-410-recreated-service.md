@@ -14,7 +14,7 @@ of a hash of the name. A site of either release stores and returns it like any u
 The first version sent it up to 2 s later, and its test waited 3 s instead of 1 s. A review (a model) found that; the deletion now starts the sweep, and the test waits 1 s again.
 **Cost:** a deletion sends the bindings of that service's flows once more. Another name has the same alias with a probability of 2^-31; if two services have it, neither gets the flow.
 
-**Open: neither end has the name.** The owner loses its disk before it has applied the deletion, or before the flow's binding has been sent again, its genesis file lacks the service, and the flow's site runs the second release or has missed the deletion too.
+**Open: neither end has the name.** The owner loses its disk before it has applied the deletion, or before the flow's binding has been sent again, its genesis file lacks the service, and the flow's site runs release 0.2 or has missed the deletion too.
 Only a flow to the service's address then follows. The replicas' history has the name, but no query gives it to the routing core, and adding one was not tried.
 
 **Test.** `TestFlowFollowsItsServiceOnceThatIsCreatedAgain` and `TestFlowLeavesItsSiteOnceItsServiceIsCreatedAtAnother` fail without the first fix.

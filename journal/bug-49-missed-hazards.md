@@ -9,4 +9,4 @@
 **Fix.** A denial is total if it covers every prefix of the inventory. Shadowing is checked when a region changes, with each version's own regions.
 Proposals of the current term no longer expire, which an earlier commit had already changed.
 
-**Test.** Three new cases of `TestReviewNamesWhatAnEditNewlyHarms` failed without the fix, and `TestReviewSeesAProposalOfAnyAge` fails on the second release. Both scripts pass.
+**Test.** Three new cases of `TestReviewNamesWhatAnEditNewlyHarms` failed without the fix, and `TestReviewSeesAProposalOfAnyAge` fails on release 0.2. Both scripts pass.

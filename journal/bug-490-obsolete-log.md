@@ -9,7 +9,7 @@
 **Fix.** A marker in the runtime directory holds the sequence number of the last write, even of a failed one. A file that ends earlier is ignored. After a reboot, the journal exposes a copy.
 
 **Given up: a read-only disk, and then a reboot.** The disk is then as if the power had failed at its first refused write, when the flow had no binding and must be restored. The site holds the flow in neither execution.
-A site of the second release keeps nothing of a closed flow across the owner's restart, so its messages are the same in both.
+A site of release 0.2 keeps nothing of a closed flow across the owner's restart, so its messages are the same in both.
 A wall clock could tell them apart only after the 5 minutes for which flows are promised to return, and a gateway that has just booted cannot trust its own. The revived flow expires after 30 s.
 
 **Failed attempt** (the commit "Try repeating an owner's last closes after its restart", and its revert). An upgraded site kept each owner's last 1,024 closes, and sent them ahead of the end of its restore records.

@@ -7,9 +7,9 @@
 **Cause.** A flow waits for an uplink that has been silent for under 2.5 s. A report has no age, so that counted from when it was first heard, which for a new peer is now.
 
 **Fix.** An uplink that is down in a peer's first report has long been down. To make that true, a site omits a younger suspicion until it has completed a round trip with the receiver. The wait is now 0.8 s, simulated.
-A site of the second release omits nothing, so a first flow may pass over its uplink within 2.5 s of a rise in delay.
+A site of release 0.2 omits nothing, so a first flow may pass over its uplink within 2.5 s of a rise in delay.
 
-**Given up: the rest of the pause.** On real processes it is now 0.87 s. The second release had 0.71 s, and the guide promises 330 ms and a few round trips, so the tester's script still fails.
+**Given up: the rest of the pause.** On real processes it is now 0.87 s. Release 0.2 had 0.71 s, and the guide promises 330 ms and a few round trips, so the tester's script still fails.
 The flow waits for one test of the dead tunnel, because that uplink may just have been repaired. `TestFirstFlowIsExpectedToWaitForOneTestOfADeadUplink` is the expected failure.
 
 No fix can keep P4, for which the flow is new at that gateway. In one execution the uplink is dead, and the flow must take another path within 330 ms and a few of its round trips. In the other, it was repaired just before the request,

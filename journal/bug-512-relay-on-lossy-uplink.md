@@ -1,6 +1,6 @@
 # Bug 512: new flows take a relay over the same lossy uplink
 
-**Found by** a tester (a model), on real processes. The second release has it too.
+**Found by** a tester (a model), on real processes. Release 0.2 has it too.
 
 **How it showed.** With 2% loss on its only uplink, up to 40% of a site's new flows took a relay. They later return to the tunnel, which costs a move and starts a dwell time.
 

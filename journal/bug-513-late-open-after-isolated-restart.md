@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes (a model), on real processes.
 
-**How it showed.** An open of a tuple took 5.0 s for a site and 7.0 s for a service. The limit is 4.35 s. The second release takes 5.05 s for both.
+**How it showed.** An open of a tuple took 5.0 s for a site and 7.0 s for a service. The limit is 4.35 s. Release 0.2 takes 5.05 s for both.
 
 **Cause.** The open first waited until the unchecked default path was allowed. Only then did its wait for a restoration start, which lasts 1 s or `failover_delay`.
 

@@ -27,7 +27,7 @@ Take replicas A to E, and a time t from which D and E hear nothing of the others
 2. A's snapshot is taken at t. A, B and C acknowledge an edit. A is resumed after the same time, and reaches only D and E.
 
 A, D and E have the same memory, disks and messages in both. So have their clocks: whatever a hypervisor or NTP does to them after a snapshot, it does after a pause of the machine.
-In 1 they are an intact majority that must take edits, and in 2 they must not. Four votes would separate the two, but the brief fixes three of five.
+In 1 they are an intact majority that must take edits, and in 2 they must not. Four votes would separate the two, but P1 fixes three of five.
 
 **The bound of the detection.** The value first had a resolution of one second, which left a window of 3 s. Now every heartbeat has its own.
 It must still travel: to A with a heartbeat, back with the next response, and to D and E with the next heartbeat. With 10 ms of delay, in steps of 50 ms, a follower's snapshot was exposed from 0.3 s and a leader's from 0.2 s.
@@ -36,7 +36,7 @@ It must still travel: to A with a heartbeat, back with the next response, and to
 A resumed replica can regain its steps by exchanging as many messages with a replica that lacks the evidence, before it hears the one that has it. It cannot regain a heartbeat.
 The cost is a write to the runtime directory for each such message, so `TestReplicaWithoutQuorumWritesNothing` now counts only the writes to the data directory.
 
-**Open, no time.** That regain, and probes that A sent after t, within the window or without any Raft message. The proof does not cover them, and using probes as evidence was not tried.
+**Open, not tried.** That regain, and probes that A sent after t, within the window or without any Raft message. The proof does not cover them, and using probes as evidence was not tried.
 It could only shorten the window: the network may drop them all, which is execution 2 again.
 
 The steps were reverted once, because their timing exposed [bug 441](bug-441-default-path-within-dwell.md), a separate fault of path selection.
@@ -51,7 +51,7 @@ A process that is resumed twice has the same key and counter both times, and sea
 | Option | Result |
 |---|---|
 | A synthetic IV composed of four AEAD calls (commit "Try a synthetic IV against repeated nonces", and its revert) | Works, but replaces the standard cipher, so a mistake would expose all traffic |
-| Random bytes in each packet, as with XChaCha20-Poly1305 | Not built. They repeat unless the kernel knows of the snapshot. A full control packet of the second release would also exceed 1,232 bytes on a relay's second leg |
+| Random bytes in each packet, as with XChaCha20-Poly1305 | Not built. They repeat unless the kernel knows of the snapshot. A full control packet of release 0.2 would also exceed 1,232 bytes on a relay's second leg |
 | AES-SIV (RFC 5297) from Tink 2.9 | 7.5 µs and 14 allocations to seal and open 1,380 bytes, against 1.3 µs and none. It needs AES instructions |
 | AES-GCM-SIV (RFC 8452) | Neither the standard library nor `x/crypto` has it, and the assembly module that was requested could not be obtained |
 | **Chosen:** the standard AEAD, then AES on its tag, then a stream cipher with that block as IV | 2.6 µs, no allocation, no added byte, and no need for randomness |
@@ -69,7 +69,7 @@ The chosen layer is this project's own composition and is unreviewed. It is a bi
 The unchanged wireguard-go fell alike, so the host's load hides the effect on throughput. By the cipher's time, each end pays about 0.7 µs more for a full packet.
 A control packet costs about 0.15 µs more at each end, against the 9 and 4 µs that the simulator charges for sending and receiving it, so that model is unchanged. The hub benchmarks were not repeated.
 
-**Given up: sessions with the second release.** That program decrypts with a keystream that only the session key, the path and the counter determine, and both resumptions start with the same ones.
+**Given up: sessions with release 0.2.** That program decrypts with a keystream that only the session key, the path and the counter determine, and both resumptions start with the same ones.
 A sender could only skip counters at random, which needs a kernel that knows of the snapshot, and which the peer counts as lost packets.
 
 ## Tests

@@ -8,6 +8,6 @@
 
 **Fixed.** An event of a removed uplink shows `#` and its index, as documented.
 
-**Open, no time.** The reused index. Each interval would have to store the names of the local and remote uplinks that it mentions, and end at such an edit. That changes the format, and was not tried.
+**Open, not tried.** The reused index. Each interval would have to store the names of the local and remote uplinks that it mentions, and end at such an edit. That changes the format, and was not tried.
 
 **Test.** `TestHistoryOfARemovedUplinkKeepsItsIndex` failed without the fix, and has the expected failure.

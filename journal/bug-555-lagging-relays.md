@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools (a model), on real processes.
 
-**How it showed.** Healthy branches got an edit after 27 to 37 s instead of 3 s. Their home relays had read-only disks, or ran the second release after the feature level rose.
+**How it showed.** Healthy branches got an edit after 27 to 37 s instead of 3 s. Their home relays had read-only disks, or ran release 0.2 after the feature level rose.
 
 **Cause.** Any probe of a home relay counted as proof that it would push the next version, so only the rejoin query, every 2 minutes, found it.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The path delivers, and a probe does not say that its sender is catching up. It carries only a version, which a site that merely lags has too.
 
-**Open, no time.** A fix needs a new field in probes, and was not tried. The remote site itself is reported: it is not ready, `fleet` lists it, and its own history [makes no claim](bug-556-suspended-flow-reads-healthy.md) about the call.
+**Open, not tried.** A fix needs a new field in probes, and was not tried. The remote site itself is reported: it is not ready, `fleet` lists it, and its own history [makes no claim](bug-556-suspended-flow-reads-healthy.md) about the call.
 
 **Test.** `TestCallToASiteThatCatchesUpIsNotWithinItsSLA` has the expected failure.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fix of [bug 555](bug-555-lagging-relays.md) (a model), on real processes. That fix exposed it.
 
-**How it showed.** A branch behind relays of the second release kept polling a replica over cellular after its wired uplink had returned: about 15 MB a day.
+**How it showed.** A branch behind relays of release 0.2 kept polling a replica over cellular after its wired uplink had returned: about 15 MB a day.
 
 **Cause.** A route to a site that is not probed was searched again only when it stopped answering.
 

@@ -1,4 +1,4 @@
-# Bug 661: the second release shows none of the newer history after a downgrade (open)
+# Bug 661: release 0.2 shows none of the newer history after a downgrade (open)
 
 **Found by** a tester of the recent fixes (a model), on real processes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Two records are CBOR arrays that have gained a field, and that release skips a frame with an array of another length.
 
-**Open, no time.** Omitting the fields while they are empty would restore most minutes. It was not tried.
+**Open, not tried.** Omitting the fields while they are empty would restore most minutes. It was not tried.
 
 **Test.** `TestSecondReleaseIsExpectedToSkipNewFlowRecords` is the expected failure.
 

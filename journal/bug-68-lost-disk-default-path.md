@@ -1,6 +1,6 @@
 # Bug 68: a lost disk moved flows on to a dead link
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2.
 
 **How it showed.** An owner that restarted with an empty disk restored 32 of 32 flows on a default path that had been dead for 15 s.
 

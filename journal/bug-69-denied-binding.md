@@ -1,6 +1,6 @@
 # Bug 69: a denial at the peer was never reported to the owner
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release. A tester of the clients found it too.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2. A tester of the clients found it too.
 
 **How it showed.** An owner that skipped the version with a denial kept its flow, and the peer had no binding. The next update bound it without a tuple, which no rule then matched.
 

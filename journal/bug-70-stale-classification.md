@@ -1,6 +1,6 @@
 # Bug 70: a pending flow kept the policy of an old version
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2.
 
 **How it showed.** 16 of 16 flows that were requested during a catch-up ran under `default`, on a transport that their real policy forbids.
 

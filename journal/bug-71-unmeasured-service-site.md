@@ -1,6 +1,6 @@
 # Bug 71: service drains and health checks needed a measured alternative
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release. A tester of the operator's tools found it too.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2. A tester of the operator's tools found it too.
 
 **How it showed.** From a branch on cellular, or one that had just started, every new flow went to the drained site. Established flows stayed at an unhealthy one.
 

@@ -1,6 +1,6 @@
 # Bug 72: uplink drains missed relayed and new flows
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release. A tester of the operator's tools found it too.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2. A tester of the operator's tools found it too.
 
 **How it showed.** Relayed flows stayed on a drained uplink. New flows took one if the other was metered, or while its site restarted. On a relay, `drain --wait` returned at once.
 

@@ -1,6 +1,6 @@
 # Bug 73: flows did not take cellular that misses their SLA
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2.
 
 **How it showed.** With a limit of 80 ms and cellular at 105 ms, flows stayed on a drained line, and on one with 650 ms.
 

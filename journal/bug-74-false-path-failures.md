@@ -2,7 +2,7 @@
 
 **Closed.** Outside its dwell time a flow may move on suspicion, which is a cost and no bug. [One deadline](one-failure-deadline.md) has replaced the waits below, and lists what became of their tests.
 
-**Found by.** A tester of the routing core (a model), on real processes of the second release. Lab runs showed the other cases.
+**Found by.** A tester of the routing core (a model), on real processes of release 0.2. Lab runs showed the other cases.
 
 **How it showed.** A restart moved 16 of 16 flows off a clean 870 ms link. The lab saw false failures after a hub's restart, in deep buffers, from an old blackhole test and on a trunk that shrank.
 

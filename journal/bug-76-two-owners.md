@@ -1,6 +1,6 @@
 # Bug 76: a restart during a simultaneous open left two owners
 
-**Found by.** A tester of the clients (a model), on real processes of the second release.
+**Found by.** A tester of the clients (a model), on real processes of release 0.2.
 
 **How it showed.** In 4 of 6 runs, both ends still owned the tuple 38 s after the restart.
 

@@ -1,6 +1,6 @@
 # Bug 77: a critical flow lost its second path for good
 
-**Found by.** A tester of the clients (a model), on real processes of the second release. A tester of the forwarder found it too.
+**Found by.** A tester of the clients (a model), on real processes of release 0.2. A tester of the forwarder found it too.
 
 **How it showed.** A flow that was restored without a second path never got one, and a unary open of a stream's tuple removed it.
 

@@ -24,7 +24,7 @@ A reboot after a disk took no write leaves the same state. A mere crash on such 
 
 **Given up: a move to the default path, followed by a lost disk.** In one execution the owner is cut off, moves the flow, and loses its disk; P5 then demands the default path.
 In the other it is merely down for as long, and loses its disk; the flow must then return on its own path. The remote site heard nothing in both, and the disk is empty in both.
-The second release presumed the move, which was bug 68. `TestLostDiskDoesNotUndoUnacknowledgedMoveToDefaultPath` is the expected failure.
+Release 0.2 presumed the move, which was bug 68. `TestLostDiskDoesNotUndoUnacknowledgedMoveToDefaultPath` is the expected failure.
 
 **Test.** Each part of the first fix was disabled in turn:
 

@@ -11,7 +11,7 @@ If the flow's packets have meanwhile opened a flow to the address's owner, the r
 
 A site can still return a flow that it once held and that has been closed, as it can any other. A binding of wire version 2 has no proof, and a new key voids one, so the owner also keeps such tuples in its log (bug 303).
 
-**Given up: neither a proof nor the log's entry.** That is a flow that the second release opened, or a lost disk beside a site of that release or a new key. The record is then exactly what a lying site would send
+**Given up: neither a proof nor the log's entry.** That is a flow that release 0.2 opened, or a lost disk beside a site of that release or a new key. The record is then exactly what a lying site would send
 to capture another's traffic, and the owner's state is equal in both executions. So the tuple stays hidden until an open with the same destination verifies it.
 `TestLegacySiteReturnsATupleWithAnotherDestination` tests the log's entry, and has the expected failure.
 

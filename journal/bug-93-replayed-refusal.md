@@ -6,7 +6,7 @@
 
 **Cause.** That release logged refusals as bare edits, and a5dadaf added fields and actions without a feature level.
 
-**Fix.** If `versions.log` still has the first release's format, no later release has interpreted `replica.log`. A migration then rewrites such entries as explicit refusals.
+**Fix.** If `versions.log` still has release 0.1's format, no later release has interpreted `replica.log`. A migration then rewrites such entries as explicit refusals.
 Logs that a5dadaf has opened replay as they did there. A level tag was rejected, because it would refuse edits that a5dadaf acknowledged.
 A replica whose log gives the signed version other contents neither signs nor, as the leader, acknowledges; `restore --allow-loss` continues from the signed one. That needs the entries to be still in the log.
 Reading the differences between the two releases showed no rule that became stricter.

@@ -12,7 +12,7 @@ site, and the checker then reported correct failovers as violations of P5.
 | Widen the tolerance of every check to the worst stall | One stall of 1 s anywhere would hide every failover that is under 1 s late |
 | Put the disturbances in the only ground truth | A disturbance says what may have happened. Taken as fact, it excuses checks silently and fails others falsely |
 | Skip every check near a disturbance | With 1,000 hosts most checks are near one, and a stall of 50 ms would excuse a failover that is 10 s late |
-| **Check without the disturbances, and repeat only the failed checks with their worst effect** (`5c9c3a0`) | Chosen. A run without failed checks costs almost nothing more |
+| **Check without the disturbances, and repeat only the failed checks with their worst effect** | Chosen. A run without failed checks costs almost nothing more |
 
 A pause of a destination ends a period of delivery, and so restarts the 3 s of `failover`. Frequent stalls of 30 ms would then
 excuse any delay. So a stall under 100 ms, which cannot fail a path, counts only by its length.
@@ -34,7 +34,7 @@ were stopped with SIGSTOP, for 0.05 to 2.5 s. Cells are violations / undecided c
 
 ## Independent review
 
-A reading of 41c96d4 against the contract found that a gateway's own notification lag widened every check's tolerance, by up to 1 s.
+A reading of build A against the contract found that a gateway's own notification lag widened every check's tolerance, by up to 1 s.
 A check that needs over 50 ms of it is now undecided. The runs on many machines were checked before that change. Its other findings on late hosts:
 
 - A gateway that saturates its host makes the lab late, which could hide its violations among the undecided 1%. Counting those checks as violations
@@ -43,3 +43,5 @@ A check that needs over 50 ms of it is now undecided. The runs on many machines 
 - The two passes were matched by count, and now are by the time of the check.
 
 The exemptions that it found are in [rare-violations.md](rare-violations.md).
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -11,7 +11,7 @@ The receiver reported a queue from 6 ms, but tested whether it responded only fr
 a 30 ms round trip, 35 s. Goodput is a share of that of a twin branch without rate control. One run each, on a shared machine with 32 virtual EPYC cores
 and a load average of about 50. Its stalls look like queues, and dips came in all cases at once.
 
-| Case | a5dadaf | 3a15982 |
+| Case | a5dadaf | Build A |
 |---|---|---|
 | CUBIC, no impairment | 93% | 87% |
 | CUBIC, 12; 20; 40 ms longer | 44%; 4%; 38% | 85%; 86%; 82% |
@@ -59,7 +59,7 @@ and it was offered 60 Mbit/s for a capacity of 22. The earlier code was only luc
 | Not kept: a token bucket for relayed tests; longer timeouts or deeper cuts on thin paths | Under 10% each |
 | Not kept: exempting flows under 40 kbit/s | 4.2% to 7.8% |
 
-At `--scale 0.1 --cpu-speed 100 --seed 3`, from 109def7 to 3a15982, which includes other changes of routing, `cellular-rush` went from 2.12% to 1.57%
+At `--scale 0.1 --cpu-speed 100 --seed 3`, from build B to build A, which includes other changes of routing, `cellular-rush` went from 2.12% to 1.57%
 and `carrier-outage` from 0.29% to 0.25%. The targets are 0.4% and 0.1%. In the first, the queue still peaks at 20 to 50 ms every 3 to 4 s, probably because new
 flows start without a limit. In the second, 87% is the 0.4 s that a flow without copies needs to fail over.
 
@@ -71,10 +71,10 @@ With a 400 ms buffer, three runs had no failover, and a5dadaf fails that test.
 
 ## A spike that leaves a short queue
 
-The goodput test once got just under 85%. In one trace, a 100 ms spike left 6 to 9 ms of queue, so its cut was kept. ecae5fa undoes such cuts, which raised
+The goodput test once got just under 85%. In one trace, a 100 ms spike left 6 to 9 ms of queue, so its cut was kept. Build C undoes such cuts, which raised
 a unit test's utilization from 28% to 92%. With real packets it gave 87% to 93% against 91% to 93% without, so it is reverted.
 
-## Noise of the delay (d2bdc37)
+## Noise of the delay
 
 On 8 virtual cores with up to half of their time stolen, a download without any impairment got 44% of its twin's goodput. A trace showed a ratchet:
 each stall raised a period's mean delay over 6 ms, the cut started from the rate that the stall had lowered, and the slow rise began again.
@@ -87,7 +87,7 @@ The figures are real packets and single runs. The stolen time differed between r
 | A limit's bucket holds 15 ms, not 4, because late timers lost a fifth of its tokens | The benchmark: 88% or more, but for one case with 79% |
 | The first cut ignores the growth of a sudden short queue | Fluid model, 15 ms for 1 s in 2: 84.5% to 92% |
 
-At 09ac5de, 17 of the benchmark's 18 cases have at least 87%, with 91% under stalls of 100 ms or 1 s. "30 ms longer for 1 s in 2" has 82%.
+At build D, 17 of the benchmark's 18 cases have at least 87%, with 91% under stalls of 100 ms or 1 s. "30 ms longer for 1 s in 2" has 82%.
 In the simulated suite (40 gateways, 3 tuning seeds) the scores with and without rate control are 0.182 and 0.236 for critical flows, and both 0.624 for all.
 `slow-drift` (0.66% against 0.35%) and `light-trunk-loss` (0.41% against 0.31%) still cost non-critical flows: any cut of an inelastic flow counts as a breach.
 
@@ -103,4 +103,6 @@ The creep remains where foreign load is 80% of a link with 30 senders, as it did
 
 With the longer queue, the trunk that shrinks overflowed for longer, and 6 of 18 runs of its test failed over, nine at a time on 8 cores. The owners of uploads saw no
 inbound queue. Counting reports and limits as evidence left 2 of 18. Keeping a report of a long queue valid for that queue's length,
-and dropping at 400 ms instead of 600, left none (09ac5de).
+and dropping at 400 ms instead of 600, left none.
+
+Builds A to D are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -80,7 +80,7 @@ seeds 11, 12 and 13:
 
 One run did not improve. Heartbeats, which carry the quorum check, and the gateways' queries are still sent once.
 
-## Times in the second release
+## Times in release 0.2
 
 One run each. *Processes* is `pathmesh-lab run SCENARIO --scale 0.1 --seed 101`: 310 gateways on three virtual machines
 with 8 AMD EPYC cores. *Simulated* is `--simulate` with 3,000 gateways. The floor is the round trip to the leader, two

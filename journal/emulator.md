@@ -139,7 +139,7 @@ time in seeds 1 to 3 fell from 11.1%, 5.3% and 14.5% to 0.0%, one run each, toge
 - *A large buffer is harmless.* It turned a burst into a standing 1.3 s queue, and a TCP connection between hosts into a
   77 s one. Packets that have waited 250 ms are now dropped and counted. The run is invalid either way.
 
-## Cost in the second release
+## Cost in release 0.2
 
 `veltora`'s traffic at `--scale 0.5`, without a data plane: 1,506 real processes on 22 virtual AMD EPYC cores, in two runs of 43 s and 52 s.
 

@@ -4,7 +4,7 @@
 
 ## Problem
 
-At `ebf6fdc`, 46 of 1,665 simulated `random` seeds broke a promise, 29 of them `failover`, P3 or P5. The verdict, the search and the offer each had their own
+At build A, 46 of 1,665 simulated `random` seeds broke a promise, 29 of them `failover`, P3 or P5. The verdict, the search and the offer each had their own
 timeouts, and nothing bounded their sum. The wait for a filling buffer ([offers](offers.md#deep-buffers)) had used up the slack: the tests of the first
 five rows pass on `a5dadaf`, which has no such wait.
 
@@ -49,7 +49,7 @@ It rejected two more arguments. These are trade-offs:
 
 ## Result
 
-Of 319 fresh simulated seeds at `5760c18`, 12 broke a promise: 2 `failover`, 1 P5, and 9 the order of `default_path`, whose check had just become stricter.
+Of 319 fresh simulated seeds at build B, 12 broke a promise: 2 `failover`, 1 P5, and 9 the order of `default_path`, whose check had just become stricter.
 
 ## Open
 
@@ -60,3 +60,5 @@ Seed 100328: a path with an inbound delay of 13.5 s fails in both directions. Ea
 Seed 104034: a partition takes a site's last relay, and its NAT opens only 2.7 s later. The flow leaves after 3.35 s.
 
 Seed 104090 (P5, at the destination, 0.8 s after the owner's restart) was not traced.
+
+Builds A and B are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

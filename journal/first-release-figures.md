@@ -1,4 +1,4 @@
-# Figures of the first release
+# Figures of release 0.1
 
 These tables, from several commits, were in `docs/performance.md` before `make figures` generated it.
 

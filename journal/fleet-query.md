@@ -49,7 +49,7 @@ A challenge is a MAC, so issuing one stores nothing; only those in accepted call
 
 The fleet query is not signed. The page has no key, and a site could already learn most of it by probing.
 
-## One verdict on a site (36693ae)
+## One verdict on a site
 
 The live page judged health in JavaScript, from the median loss of an uplink's live paths. After a trunk failure those were the paths within the region, so it
 showed "Ready, 0.00% loss" while the fleet query said degraded. Copying the fleet's rules to the page would have left two judges. `status` now builds the report that the site
@@ -57,7 +57,7 @@ would send to a fleet query, and one function judges both. The page's two extra 
 
 The fleet page used to ask only on a click, because a query reaches every site. It stayed green through faults, so it now asks every 10 s, and not at all while its tab is hidden.
 
-## Query times in the second release
+## Query times in release 0.2
 
 The scenario `veltora` with its traffic, on 32 virtual AMD EPYC cores. Each range covers two asking branches and two seeds, or three runs of real processes.
 

@@ -36,7 +36,7 @@ site would own the flow and could not fail it over. So a received packet creates
 ## Decrypting on every core
 
 One goroutine decrypted an uplink, so a hub received 3.8 Gbit/s on 8 cores, and a call waited behind bulk traffic in the kernel's queues (p99 48 ms).
-Commits `41f0b77` and `03cbd06` fix both. Each row is `454d6a5` with one mechanism disabled: three runs on an otherwise idle machine, not alternated with the six that have all.
+Two changes fix both. Each row is build A with one mechanism disabled: three runs on an otherwise idle machine, not alternated with the six that have all.
 
 | Disabled | Figure | Without | With |
 |---|---|--:|--:|
@@ -66,7 +66,7 @@ and here also the underlay and the hosts' TCP. A forwarder that cost nothing wou
 
 ## Replies without a binding
 
-With 5% loss on the faster of two paths, 12 of 300 connections retransmitted their SYN, because the SYN-ACK had no copy; now 0 do (`dfaa9a9`). Naming the other path in every
+With 5% loss on the faster of two paths, 12 of 300 connections retransmitted their SYN, because the SYN-ACK had no copy; now 0 do. Naming the other path in every
 duplicated packet would have exceeded PPPoE's MTU on a relayed IPv6 path, so only a flow's first four do.
 
 Under a one-way denial, the backup of a gateway pair denied all replies after a switchover. Sending each binding to all sites of a service would double a hub's control load, and passing
@@ -75,3 +75,5 @@ port is the server's, which stalled connections from a low port after a restart.
 
 No packet tells who opened a UDP stream, and the lagging peer's flow is closed and reopened with each packet, so flows that an edit cut off are saved to a file.
 A gateway that was down during the edit has no such record, and treats the stream as opened by whichever host it hears first.
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -20,7 +20,7 @@ Compared by reasoning; only the last was built.
 The rules stay: they route to the device, and they guard after `nft flush ruleset`.
 
 Its cost is within the noise of a loaded machine with 32 virtual AMD EPYC cores. One TCP stream of real packets, in alternating runs, reached 2.57, 2.95, 2.51
-and 1.40 Gbit/s before 8ebc537, and 2.29, 2.70, 2.71 and 1.78 with it. Small packets were not measured.
+and 1.40 Gbit/s before build A, and 2.29, 2.70, 2.71 and 1.78 with it. Small packets were not measured.
 
 ## Decisions within it
 
@@ -65,3 +65,5 @@ The guard finished before networkd started. Packets left before the installation
 
 One step lost the table, though not the rules: starting `nftables.service` while `pathmesh-guard.service` was active. `Wants=` does not run an active unit again,
 so a drop-in now reloads it. Stopping `nftables.service` still leaves only the rules while no gateway runs.
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first release put one route per remote prefix in the main table, pointing at the TUN device. Namespace tests with real default routes showed four faults, all of that one design:
+Release 0.1 put one route per remote prefix in the main table, pointing at the TUN device. Namespace tests with real default routes showed four faults, all of that one design:
 
 | Test, on 255e171 | Result |
 |---|---|
@@ -41,7 +41,7 @@ These were compared by reasoning about the kernel's lookups; only the last was b
 - **Two machines with one key take the session from each other in turn,** so a peer could count boot nonces that return. They do not: the later one keeps
   the session, and the peer ignores the other's packets as those of an unknown session. A test waited 60 s for a report. The peer now keeps the replaced
   process's keys for a minute, only to authenticate its packets. A new one that arrives 5 s after the replacement proves that both run.
-- **A test of service withdrawal needs only one burst of calls.** The first release passed it three times by chance, because it sends all new flows to one
+- **A test of service withdrawal needs only one burst of calls.** Release 0.1 passed it three times by chance, because it sends all new flows to one
   site for several seconds and then changes. The calls are now spread over time.
 
 ## An address that lingers

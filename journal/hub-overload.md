@@ -59,8 +59,8 @@ place and gives the hub more cores. [Load on a hub](../docs/design/load.md) desc
 
 ## Shards
 
-Commits 055937b and 4e70760. A shard owns its peers' sockets, sessions, probes and rate control, so a round trip never waits for the flow table.
-The reference below is 5742b0e, the gateway before shards, with `--cpu-speed 100`. Single simulated runs of 3,000 gateways, with four cores for a hub:
+A shard owns its peers' sockets, sessions, probes and rate control, so a round trip never waits for the flow table.
+The reference below is build A, the gateway before shards, with `--cpu-speed 100`. Single simulated runs of 3,000 gateways, with four cores for a hub:
 
 | Avoidable critical time (%) | Before | Shards alone | With the budget | Reference |
 |---|---|--:|--:|--:|
@@ -75,7 +75,7 @@ and 0.306% and 0.799% with the hubs loaded as by 3,000 gateways.
 
 ## A budget for each receiver
 
-Commits 8d21f34, b6ae3f5, 9844231, 0da2b2e and 9d5b615. Each row adds to the one above. The workload is a shortened pause of a data center, with one core for each hub.
+Each row adds to the one above. The workload is a shortened pause of a data center, with one core for each hub.
 
 | Change | Violations of P6 |
 |---|--:|
@@ -89,7 +89,7 @@ Later runs of the kept design gave 16 to 94. What went wrong on the way:
 
 - Tight budgets broke `failover` through a dead relay, because the tests of a path in use were charged to the relay too. They no longer are.
 - Tests of dead paths used up the bucket, and the working path went unmeasured. Each path now has a free probe every second.
-- A hub that the host starves of CPU did not notice its backlog (9d5b615).
+- A hub that the host starves of CPU did not notice its backlog.
 
 **With one core, that design missed the target.** No run stays collapsed, but only `two-datacenters` has no violation (0.26% avoidable).
 `datacenter-restart` has 66 of P6, all on relayed flows just after the restart, and 2 of P5. A shortened `carrier-outage` has 15 of `failover` and 3 of P6.
@@ -98,14 +98,14 @@ Next: punch one hole per pair of sites before the others, and batch the bindings
 
 ## What only real processes showed
 
-With 3,000 real processes on 58 to 68 machines of 8 cores, 9d5b615 had 11,601 violations of P6 in `two-datacenters` and 7,000 to 25,000 in `noisy-lines`,
+With 3,000 real processes on 58 to 68 machines of 8 cores, build B had 11,601 violations of P6 in `two-datacenters` and 7,000 to 25,000 in `noisy-lines`,
 and none in the simulator. Hosts lost 30% to 60% of their CPU, which I first took for the cause. A profile of a hub disproved that: the core waited for the
 shards' locks 56% of the time, once for each flow that it decided, and loss attribution took 28% of the CPU. The simulator charges neither.
-Since bfb138d the core locks once in a wake-up, and steady loss is attributed less often.
+Since build C the core locks once in a wake-up, and steady loss is attributed less often.
 
 The model is still too cheap: a real hub with a data plane used about twice the simulated CPU time, against a target of 15%.
 
-At 41c96d4, `two-datacenters` still did not recover with its hubs on machines that lost 36% to 61% of their CPU. The hub got 18,600 requests and
+At build D, `two-datacenters` still did not recover with its hubs on machines that lost 36% to 61% of their CPU. The hub got 18,600 requests and
 14,500 flow messages a second, which the budgets' minimum rates permit. So the bound holds only above that capacity. On good machines it drained,
 with 218 violations of P5; the first ones left paths that the hub relays.
 
@@ -122,37 +122,39 @@ The workload is the cold start of `noisy-lines`; each row adds to the one above.
 |---|--:|--:|--:|
 | None | 305 | 339 | 1 |
 | One hole per pair, free answers, lower minimum rates under a backlog, and no expiry of signals | 305 | 23 | 199 |
-| Acknowledgements and signals carry the rate; signals expire after 100 ms and all packets after 250 (1ddf646) | 305 | 0 | 0 |
+| Acknowledgements and signals carry the rate; signals expire after 100 ms and all packets after 250 | 305 | 0 | 0 |
 | The same | 2,995 | 1 | 0 |
-| Paced bindings; expiry after 150 and 400 ms (ec6ac6e) | 2,995 | 0 | 33 |
-| A refused binding joins the next message; signals expire after 200 ms (aa6aac2) | 2,995 | 2 | 0 |
+| Paced bindings; expiry after 150 and 400 ms | 2,995 | 0 | 33 |
+| A refused binding joins the next message; signals expire after 200 ms | 2,995 | 2 | 0 |
 | 3 signals a second under a backlog instead of 2 | 2,995 | 0 | 0 |
 
 The second row failed because only probes carried the rate, and a hub with a backlog sends its probes last: peers used the old rate for another second.
 `datacenter-restart` needed relays to withhold their legs while a hub returns, and priority for the handshakes of relayed flows.
-`carrier-outage` had 139 late failovers while a test got its full rate only if another path had never been down, and none since 48cd10f.
-At d948aec all four hub scenarios pass with one core. With 23% more load than that, the cold start has a few late placements again.
+`carrier-outage` had 139 late failovers while a test got its full rate only if another path had never been down, and none since build E.
+At build F all four hub scenarios pass with one core. With 23% more load than that, the cold start has a few late placements again.
 
 ### When to discard
 
 | Rule | Real hub, 3,000 peers, one core, half of its CPU time: failovers | Simulated, five times the load on four cores |
 |---|---|---|
-| Never (ebf6fdc) | 0 to 29 | |
-| After 400 ms, with more evidence demanded by the peers (ad683c8) | 120 to 155 | 866 false failovers; backlog 0.4 s |
-| Only what waited through a pause (4dff269) | | 366, but the backlog stays at 1.5 s |
-| That, and after 800 ms (160e4e1, kept) | Not measured | 727; backlog 0.7 s |
+| Never | 0 to 29 | |
+| After 400 ms, with more evidence demanded by the peers | 120 to 155 | 866 false failovers; backlog 0.4 s |
+| Only what waited through a pause | | 366, but the backlog stays at 1.5 s |
+| That, and after 800 ms (kept) | Not measured | 727; backlog 0.7 s |
 
 Discards come in bursts, which peers cannot tell from a failed path. Below the capacity for its scheduled probes, no rule kept a hub's promises.
 
 ## Three faults that the simulator could not show
 
 - **A host of branches had one emulator shard.** In each real run, one such host fell behind, its gateways answered with ten times their probes, and it never recovered.
-  That was most of the 4 to 6 million dropped packets that I had blamed on stolen CPU time. With three shards (159e526), runs drop 800 to 20,000.
+  That was most of the 4 to 6 million dropped packets that I had blamed on stolen CPU time. With three shards, runs drop 800 to 20,000.
 - **The sockets starved the mailbox.** A shard ran 256 tasks and then read its whole backlog three times, so relayed packets and acknowledgements could wait
-  for seconds. That fits the 218 violations on relayed paths, but was found by reading. Since d5058d6 both form one queue.
-- **The shards did not run in parallel.** At a03d8f7, on machines that lost almost no CPU time, `two-datacenters` had 30,003 violations while its hub averaged 189% of
-  four cores. All shards took one mutex for each counter that they read, and each lock by the core waited for a whole overdue tick. Commit 183eb2e makes that a read lock,
+  for seconds. That fits the 218 violations on relayed paths, but was found by reading. Since build G both form one queue.
+- **The shards did not run in parallel.** At build H, on machines that lost almost no CPU time, `two-datacenters` had 30,003 violations while its hub averaged 189% of
+  four cores. All shards took one mutex for each counter that they read, and each lock by the core waited for a whole overdue tick. Build I makes that a read lock,
   releases a shard between batches, and pauses the core after it has stopped one. The next run, on other machines, had no violation, 132% and a peak backlog of 139 ms.
   The three changes were measured only together, once, and without a profile.
 
 Not done: the simulator still charges neither locks nor the work of a tick, which a profile of the simulated hub puts at about 0.9 of a core during that brownout.
+
+Builds A to I are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -98,6 +98,6 @@ time of that millisecond, which lowered percentiles. A path must now survive unt
 | The same history, judged after the fix | 102 | 0 | 453 ms | 652 ms |
 | Simulated, before the fix | 99 | 0 | 418 ms | 604 ms |
 
-## Time of a check in the second release
+## Time of a check in release 0.2
 
 `check` of a simulated `split` run with 3,000 gateways takes 2.5 to 2.6 s and 0.95 GB on 32 virtual AMD EPYC cores.

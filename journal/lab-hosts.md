@@ -103,7 +103,7 @@ grid, and cheaper counter reports, which take about a quarter of the lab's time 
 
 **Problem.** Among 1,000 hosts that all connect to each other, a hub's host makes one write per packet, and some host is always late.
 
-`b5b4c3e` forwards through a square grid above 64 hosts. The first idea, row first and then column, fails on paper: the hubs are
+Build A forwards through a square grid above 64 hosts. The first idea, row first and then column, fails on paper: the hubs are
 in row 0, so each small host of that row would carry a column's share of all ten hubs. A route now uses the hub's column
 in both directions. The hosts of that column get fewer branches. Eight hosts on loopback had a mean lag of 0.65, 0.68 and 2.9 ms
 as a grid, and 0.65 to 0.72 ms when all were connected (alternating runs on a busy machine). A hundred overloaded that machine,
@@ -124,9 +124,11 @@ The first run with these records was `datacenter-restart`: 2,995 real processes 
 | Finding | Change |
 |---|---|
 | Three branch hosts had 48% to 58% steal. They were part of 84% of the late pairs' records, and of every pair's drop | None. Host 0 and the hubs' hosts kept up |
-| An overloaded host that dropped a packet to a hub marked all of that hub's packets as lost | `6ab5a3b` widens a record only to the host's own site |
-| A branch's flow event was 3 s late on such a host, which raised the tolerance of every check to 1 s | `12b5daf` reads each gateway's run-queue wait. In one run, a gateway starved by other processes then had undecided checks, and one stopped by itself had violations |
-| Drawing data packets took half of the lab's time beside a data center | `0be832b` draws once per path and step: 0.38 to 0.43 of a core became 0.18 to 0.21 (`BenchmarkHubSecond`, three runs) |
+| An overloaded host that dropped a packet to a hub marked all of that hub's packets as lost | Build B widens a record only to the host's own site |
+| A branch's flow event was 3 s late on such a host, which raised the tolerance of every check to 1 s | Build C reads each gateway's run-queue wait. In one run, a gateway starved by other processes then had undecided checks, and one stopped by itself had violations |
+| Drawing data packets took half of the lab's time beside a data center | Build D draws once per path and step: 0.38 to 0.43 of a core became 0.18 to 0.21 (`BenchmarkHubSecond`, three runs) |
 
 **Kept from fitting 3,000 processes on one machine.** The nested epoll and huge pages each save a real gateway CPU time
 ([wake-up-cost.md](wake-up-cost.md)). The CPU layout, the branches' priorities and the ramp now serve every host with 50 gateways on 8 cores.
+
+Builds A to D are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -92,7 +92,7 @@ its packets arrive again, a quarter of the sites move their flows off the health
 three packet runs had 45 to 75 such moves, two process runs of the model had 0 and 3, and the simulator had none. Only the path that carries data is affected, so data
 that was sent during the outage probably counts as loss afterwards. That is a fault of the gateway, and the model was not changed to imitate it.
 
-## The endpoints judge too (039ce01)
+## The endpoints judge too
 
 Judging by the links alone was wrong once gateways had queues and rate limits of their own: one report showed 99.85% goodput while applications lost 10.5% of their packets.
 
@@ -113,11 +113,11 @@ The lab had one worker for every six cores, so one thread carried all packets. I
 The predicted loss of critical packets was at first 4 to 5 times the measured one in `light-line-loss`, also within the same run (0.047% against 0.012%).
 The SLA's rule lets a link that both copies cross lose both, and real packets are lost one by one. The prediction now draws them independently; the SLA keeps its rule.
 
-### Eight families (b71d5f2)
+### Eight families
 
 Real packets, 30 gateways (the suite's least), seeds 1, 3 and 5, `--transactions 2`, on shared virtual machines with 8 cores. 51 of 72 runs were valid, and 7 of 8 of `light-loss` on 6 or 8 cores.
 The invalid ones gathered on a few machines, and runs of 15,000 packets/s failed where one of 35,000 passed, so the machines' own load is the likely cause.
-Each cell lists the seeds whose run with the defaults was valid. `flapping` had none; on another machine, at 1cdf054, its seed 1 lost 1.07% (1.38% simulated) with a goodput of 99.1% (98.9%).
+Each cell lists the seeds whose run with the defaults was valid. `flapping` had none; on another machine, at build A, its seed 1 lost 1.07% (1.38% simulated) with a goodput of 99.1% (98.9%).
 
 | Family | Critical loss (%): real | Simulated | Goodput (%): real | Simulated |
 |---|---|---|---|---|
@@ -141,3 +141,5 @@ One invalid run also reported a violation of P4 that had not happened. After a s
 In one early run, an owner closed an established flow before its planned end, a second after the destination's gateway had restarted. The likely cause is that the
 server kept sending, the restarted forwarder opened the reverse tuple as its own flow, and the owner yielded to the lower site ID. The history does not record why a
 flow was closed, and ten more runs with such restarts did not repeat it. The modelled data plane never opens a flow, so it cannot show this.
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

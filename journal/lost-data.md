@@ -13,17 +13,17 @@ quorum for every start would fix that, and would stop every site after a power c
 
 What the file alone missed, found by listing the ways to restore:
 
-- A backup of `versions.log` only looks like data of the first release, which has no such file. The log's format number now tells them apart.
+- A backup of `versions.log` only looks like data of release 0.1, which has no such file. The log's format number now tells them apart.
 - An old log copied in beside the genuine file: the file's version is above the log's.
 - A backup made of hard links keeps the inode. The replaced file is truncated, through a second name that survives a crash.
 - A gateway that found corruption, caught up from a peer and restarted looked clean. The verdict is now written before anything else.
 - A directory that is moved away and back keeps every inode. The version now goes to a file outside it. The file inside remains, written once
-  per start with version 0: that tells new data without its outer file from the second release's, and still reads as a reboot after a downgrade.
+  per start with version 0: that tells new data without its outer file from release 0.2's, and still reads as a reboot after a downgrade.
 
 **Cold start.** Every gateway of a new mesh now needs a quorum read, and queries back off to 12 s at 3,000 sites. Replicas therefore keep
 the queries until a read succeeds. A follower's read takes two round trips, and timed out at 450 ms of delay; the leader now also asks itself.
 
-| Seconds until all are confirmed | First release | This design |
+| Seconds until all are confirmed | Release 0.1 | This design |
 |---|---|---|
 | 310 processes on one loaded machine, three alternating runs | 2.80, 2.65, 2.64 | 2.85, 2.74, 2.73 |
 | 3,000 simulated gateways, one run; only the newer simulator charges CPU time | 2.45 | 3.00 |

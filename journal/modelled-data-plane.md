@@ -42,7 +42,7 @@ A run of `uplink-failure` took 68 s instead of 32 s, but the model was only 12% 
 `JitterSum` was expected to match the links' true jitter at any rate. From about 1,000 packets a second it was 16% lower:
 independent delays reorder packets, and those that arrive in succession have more similar delays. A forwarder on such a link would count the same, so it stays.
 
-## On/off sources, priority queues and drifting clocks (039ce01)
+## On/off sources, priority queues and drifting clocks
 
 Simulated, 101 gateways (`--scale 0.03`), seed 1. The first table is `uplink-failure`, with the change applied to every traffic class.
 
@@ -56,7 +56,7 @@ Simulated, 101 gateways (`--scale 0.03`), seed 1. The first table is `uplink-fai
 So steady sources understate control traffic by a third: probes replace the data in every pause.
 Phases are a function of the flow's ID and the run time. Drawing them from the flow's start would need a message to the far end, which knows only the tuple.
 
-In `priority-queue`, at 2c7cc9e, the queue kept every EF call within its SLA (0% avoidable, against 0.74% without it; both with rate control and redundancy disabled).
+In `priority-queue`, at build A, the queue kept every EF call within its SLA (0% avoidable, against 0.74% without it; both with rate control and redundancy disabled).
 But 284 of 534 calls left the trunk in both runs, and 82 with the defaults: the selector did not see the difference.
 
 The model has two queues, not one for each DSCP, and only critical inelastic flows may use the second. A rate limit then never spans two queues.
@@ -70,4 +70,6 @@ The forwarder marks the probes beside EF data, which the model did not. With tha
 | As the first, unless the path has a rate limit | 97% | 77% | 134 (62) |
 | As the first, unless the path has unmarked data | 98% | 99% | 94 (86) |
 
-None of those was kept. Since 454d6a5 the receiver measures the overtaken queue from the data: 96% and 94%, with 23 (5) calls moved.
+None of those was kept. Since build B the receiver measures the overtaken queue from the data: 96% and 94%, with 23 (5) calls moved.
+
+Builds A and B are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -87,7 +87,7 @@ Between two kernel NATs in namespaces, the tunnel was still down after 60 s. Wit
 A hop limit of 2 does not open a carrier's NAT, and a higher one may reach the far NAT. Instead of searching for the right value, the side that
 lifts its limit signals once more, and the other then lifts its own. Lifting it after the waiting message had been sent cost 360 ms instead of 240.
 
-## Setup times in the second release
+## Setup times in release 0.2
 
 These are simulated: the transport alone, in virtual time, with a round trip of 80 ms on every tunnel and so 160 ms on a relayed path
 (`go test ./internal/transport`, seven gateways). In the first five rows one home relay and all uplinks outside the path are dead.

@@ -36,10 +36,10 @@ Simulated, `--scale 0.02 --cpu-speed 100 --seed 2`, one run each. Each row adds 
 | The old hysteresis, with significance at half of the limit | 13 GB, mostly from the first seconds, in which no older samples exist |
 | Kept: that, with the whole window at the start and significance at 0.6 | 3.3 GB and 154 kbit/s |
 
-On the suite (40 gateways, 4 seeds) the commit, 8cc6744, changes the critical score by 1.04 and that of all flows by 1.00, with 11% less control traffic.
+On the suite (40 gateways, 4 seeds) the change alters the critical score by 1.04 and that of all flows by 1.00, with 11% less control traffic.
 It is not free: `light-line-loss` has 1.5 times its critical time, and `bursty-line-loss` 1.3.
 
-At `--scale 0.1 --seed 3`, from 109def7 to 3a15982: 95 to 3.0 GB, 394 to 193 kbit/s, and 0.013% to 0.0002% of avoidable critical time. So 150 kbit/s is missed.
+At `--scale 0.1 --seed 3`, from build A to build B: 95 to 3.0 GB, 394 to 193 kbit/s, and 0.013% to 0.0002% of avoidable critical time. So 150 kbit/s is missed.
 
 ## Loss that becomes jitter
 
@@ -60,3 +60,5 @@ Resending forgave all loss where two round trips and 70 ms fit the latency limit
 
 Parity is the larger gain, but only if it runs before the loss is known, at a quarter more bytes for every critical flow. The lab judges a flow by its paths' loss,
 so either needs a change of that definition and of the model before the suite can show it.
+
+Builds A and B are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -26,10 +26,10 @@ Its share of the CPU is then bounded at any size, and a hub samples less often. 
 | Stays were merged by flow and path | A call that returned to a path had overlapping stays | Only consecutive stays merge |
 | The fault was local if the uplink's median was affected | At 310 processes, a branch had most peers in its own region, so 10% loss on its trunk left the median at 0.3 to 0.7%, and the answer was "beyond the local uplink" | A second median, over the paths to other regions |
 
-## Flows with copies, and flows without packets (68a0a0e)
+## Flows with copies, and flows without packets
 
 **Problem.** With real packets and 10% loss on a call's first path, the call lost none of 789 round trips, and the history said "out of SLA for 8s".
-A fleet query counted 100 closed connections as flows for a minute (`TestHistorySaysWhatCopiesHid` and `TestClosedConnectionsAreNotCountedAsFlows`, on the second release).
+A fleet query counted 100 closed connections as flows for a minute (`TestHistorySaysWhatCopiesHid` and `TestClosedConnectionsAreNotCountedAsFlows`, on release 0.2).
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -42,7 +42,7 @@ Two reasons were wrong as well. "Had moved" with no move listed came from a new 
 "Beyond the local uplink" probably came from a median over idle paths, whose 20 probes miss a 5% loss a third of the time. It now needs pooled packets that should have lost five.
 The first version pooled one 10 s window, and a quiet site could then never locate a remote loss. The evidence now accumulates over the breach.
 
-## Cost in the second release
+## Cost in release 0.2
 
 A branch writes about 30 MB a week. With real processes on 32 shared virtual AMD EPYC cores, recording added 0.4 MB to a branch (`pathmesh-lab up --scale 0.01`),
 up to 10 MB to a hub with 3,000 peers (`go test -run - -bench 'BenchmarkHub$' ./cmd/pathmesh`), and at most 1% of a core to either.

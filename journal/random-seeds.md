@@ -5,9 +5,9 @@ every commit, so rare failures move between seeds. Seeds that failed once failed
 
 | Commit | Fresh seeds | With a violation |
 |---|--:|--:|
-| `742e958` | 2,078 | 156 (7.5%) |
-| `b71d5f2` | 928 | 32 (3.4%) |
-| `3a2966e` | 4,559 | 83 (1.8%) |
+| Build A | 2,078 | 156 (7.5%) |
+| Build B | 928 | 32 (3.4%) |
+| Build C | 4,559 | 83 (1.8%) |
 
 By their first violation, those 83 are 63 of `failover`, 5 each of P5 and `availability`, 3 of `service_affinity`, 2 each of P1 and P6, and one each of P2, P3
 and P4. Both of P1 are edits that ended as unknown. None of the 83 was traced.
@@ -117,3 +117,5 @@ At `a7bce1ad`, 17 of the seeds 2000001 to 2000600 have a violation. None has bee
 | `service_affinity` | 204, 357 |
 | `availability` | 32, 359, 368, 588 |
 | `routes` | 32, 318, 599 |
+
+Builds A to C are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -46,9 +46,11 @@ a flow that starts during a stall can take the metered uplink, where the test co
 
 The upgrade test failed when a process took 0.4 to 1.7 s to start. The history merged the packets of the old and the new process into one period, so P6's second
 began with the restart and not with the first packet. An edit sent before the API listened counted as unknown. With starts delayed by 1.3 s, a run had 56 violations
-of P6 and one of P1 before 5c6e36e, and none after it. A delay of 3.5 s still violates P6.
+of P6 and one of P1 before build A, and none after it. A delay of 3.5 s still violates P6.
 
 ## The trunk that shrinks
 
 With 12 runs at a time on 6 cores, its test passed 45 of 48 times. Deferring a queueing path's failover to about 2.7 s gave 46, a shorter queue behind rate limits 46,
 and both 48. That proves no gain, so neither was committed. With 10 at a time on 8 cores it passed 10 of 10, and it now runs alone.
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

@@ -26,7 +26,7 @@ That alone fails when the LAN returns to a gateway whose flow is still open, so 
 The fourth row was a wrong guess: I blamed detection, but the time went to the pacing that spreads low priorities over other paths. The fast probes stay because a withdrawal
 travels in a probe, and the normal interval would take half of the budget. Their gain alone was not measured. What remains is VRRP's three advertisement intervals.
 
-## Figures of the second release
+## Figures of release 0.2
 
 | Lost | Flows from a branch | Flows from the data center |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The reference
 
-Commit `46fa427` is the reference for changes to routing. It has the first release's routing core, with the fixes to
+Commit `46fa427` is the reference for changes to routing. It has release 0.1's routing core, with the fixes to
 the promises and the data path, and the lab with its modelled data plane. The suite's generator is frozen there.
 
 All results are simulated on the reporting seeds, and saved in `reference/`:

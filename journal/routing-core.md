@@ -57,4 +57,4 @@ are why selection alone did not reach a third of the reference's score.
 
 ## Size
 
-The packages have 102 numeric constants, against 125 in the first release, and about 5,900 lines against 4,881. The goal was a third of the constants.
+The packages have 102 numeric constants, against 125 in release 0.1, and about 5,900 lines against 4,881. The goal was a third of the constants.

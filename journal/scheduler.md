@@ -56,7 +56,7 @@ asymmetric line, so a path is shaped only beside its own critical traffic. Sever
 
 The kernel steers a flow to the queue that last wrote its replies. With one writer, all flows would share a queue, and change queues as they start. So the forwarder writes through a detached queue, which the kernel does not learn from.
 
-## Figures of the second release
+## Figures of release 0.2
 
 Real packets between six gateways in network namespaces, on 32 heavily shared virtual AMD EPYC cores. The underlay adds no delay, segments every message,
 and has GRO on, as with physical NICs. The command, as root, is `go test ./internal/dataplane/forwarder/e2e -run '^$' -bench . -benchtime 3x`.

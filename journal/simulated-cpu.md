@@ -46,7 +46,7 @@ They had moved for `lower_cost` at most 1.5 s before the event or just after it 
 Warmup had 501 such moves, against 4 with free CPU time. Presumably a hub's milliseconds of send queue look like a difference between paths.
 Whether the real run's tail had the same cause was not checked.
 
-## Agreement in the second release
+## Agreement in release 0.2
 
 `cpu_percent`, simulated and with real processes on 32 shared virtual AMD EPYC cores, in one run of `veltora` each:
 

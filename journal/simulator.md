@@ -91,7 +91,7 @@ Seeds 1 to 500 of `random`, run while the gateway was still being written, found
 
 A seed reproduces a finding only on the same code, because any change in the packets sent changes every later draw.
 
-## Speed in the second release
+## Speed in release 0.2
 
 On 32 idle virtual AMD EPYC cores, with `go test ./internal/lab/simulator -run '^$' -bench Veltora`. These figures
 are without a data plane; with the model, gateways probe more and a run takes about twice as long.

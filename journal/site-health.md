@@ -1,6 +1,6 @@
 # One verdict on a site's health
 
-This entry was written afterwards, from commit `36693ae` and the code before it. The history records no measurement and no other design.
+This entry was written afterwards, from the change and the code before it. The history records no measurement and no other design.
 
 **Problem.** The live page, the fleet page, `status` and `fleet` each had their own rules, and disagreed. The live page computed its
 header in the browser (`health.js`), and the fleet query had other rules in `Summary.AddReport`.

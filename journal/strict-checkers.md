@@ -103,7 +103,7 @@ The two new mutants, and the two that changed with the confirmation of a restart
 
 ## Second pass: the exemptions that were left
 
-The promises now name the few cases that no gateway can decide, and `c7f1432` removed the other exemptions from both checkers.
+The promises now name the few cases that no gateway can decide, and build A removed the other exemptions from both checkers.
 
 | Rule | Before | Now |
 |---|---|---|
@@ -137,3 +137,5 @@ Wrong guesses, each found by a false violation:
 | Two NAT rebinds restored the port, so the history could not date the gap, and `failover` assumed none | The history compares addresses, which differ after each rebind, so the gap is exact |
 | A standby was down after 5% loss or 100 ms of added delay at any time since it was chosen | Under 50% delivery or a rise of 100 ms, in the last 10 s |
 | Any overloaded link suspended the 1 s of `routes` | Only a link between the two sites and the relays |
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

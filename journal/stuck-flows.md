@@ -1,6 +1,6 @@
 # Flows that stayed on a bad path, or left a good one
 
-Trials with real packets found five kinds. `0f1b0da` has the changes; `internal/gateway/selection_test.go` has tests that fail at `a5dadaf`.
+Trials with real packets found five kinds. Build A has the changes; `internal/gateway/selection_test.go` has tests that fail at `a5dadaf`.
 
 | Symptom | Cause | Change |
 |---|---|---|
@@ -23,7 +23,7 @@ Simulated suite, 60 gateways, 6 tuning seeds, free CPU. Each row switches one ch
 | A new peer's first flows wait for a disjoint tunnel (106 runs, against 0.194%) | 0.207% | 0.655% | 27.8 | Yes |
 | The first three changes of the table above | 0.204% | 0.688% | 29.3 | Yes |
 | Searching while on a metered path | 0.192% | 0.676% | 29.7 | Yes: a flow that needs a relay could never leave cellular otherwise |
-| Faster drift for small flows | 0.194% | 0.690% | 30.1 | No: removed by `3ff6e6f` |
+| Faster drift for small flows | 0.194% | 0.690% | 30.1 | No: removed by build B |
 | Keeping a path in breach as a paused second path | 0.200% | 0.685% | 30.0 | No |
 | Not replacing an active second path on a review | 0.224% | 0.690% | 29.5 | Not in that commit |
 
@@ -31,7 +31,7 @@ Four loss families at 40 gateways had said the opposite of the last row (0.44% w
 
 `equal-paths`, moves per flow-hour in 40 flow-hours:
 
-| | `a5dadaf` | `17e5cb1` |
+| | `a5dadaf` | Build C |
 |---|--:|--:|
 | Seed 1 | 1.4 | 0.27 |
 | Seed 3 | 1.3 | 0.56 |
@@ -41,3 +41,5 @@ In `carrier-outage` at 3% of its size, none of 431 flows was on cellular 60 s af
 
 With real packets in network namespaces, one run each: one upload reaches 17.4 Mbit/s on the 20 Mbit/s line, and four downloads 26.2 of 30 Mbit/s,
 against 9 before. All four calls to the slow branch meet their SLA from 2.4 to 4.2 s after their first packet, which includes a cold placement of 1.7 s.
+
+Builds A to C are development builds after release 0.2, whose changes the history combines in `5ccd30b`.

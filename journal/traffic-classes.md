@@ -1,6 +1,6 @@
 # Traffic classes and ECN
 
-The outer header copies the DSCP and the ECN field, but a path had one counter and unmarked probes. Real packets, one run each, before and after `04935ac`:
+The outer header copies the DSCP and the ECN field, but a path had one counter and unmarked probes. Real packets, one run each, before and after build A:
 
 | The carrier | Before | After |
 |---|---|---|
@@ -25,9 +25,11 @@ Calls were out of SLA for under 0.001% of their time in every variant.
 | Probes | Goodput | Moves of calls |
 |---|--:|--:|
 | Unmarked | 99.2%, 99.3% | 109, 94 |
-| Marked (`04935ac`) | 62.9% | 23 |
-| Marked, and the other classes' extra delay and loss count as queue growth (`454d6a5`) | 95.8%, 92.9% | 12, 2 |
+| Marked | 62.9% | 23 |
+| Marked, and the other classes' extra delay and loss count as queue growth | 95.8%, 92.9% | 12, 2 |
 | Nearly that, and flows leave such a queue as fast as a breach (not committed) | 95.4%, 91.9% | 12, 2 |
 
 The third keeps calls in the queue that their owner pays for. The remaining loss of goodput is probably the capacity that they then keep.
 A path still has one estimate: a tunnel without a call is judged by best-effort probes, and beside a call, other flows' SLAs are judged by the call's class.
+
+Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.
