@@ -21,7 +21,7 @@ const (
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Start a cluster sized to this machine, fail a link, show flows moving and check the promises",
+		Short: "Start a mesh sized to this machine, fail a link, show flows moving and check the promises",
 		Args:  cobra.NoArgs,
 	}
 	flags := addClusterFlags(command)

@@ -77,8 +77,8 @@ var faultFlagUsages = map[string]string{
 func newFaultCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fault",
-		Short: `Inject and heal faults in the cluster of "pathmesh-lab up"`,
-		Long: `Inject and heal faults in the cluster of "pathmesh-lab up".
+		Short: `Inject and heal faults in the mesh of "pathmesh-lab up"`,
+		Long: `Inject and heal faults in the mesh of "pathmesh-lab up".
 
 Each action takes the fields of a scenario event as flags. Write a selector as
 region=midwest,carrier=mpls or, as in a scenario file, as '{region: midwest, carrier: mpls}'.`,

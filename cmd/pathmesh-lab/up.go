@@ -35,8 +35,8 @@ func getDefaultLabDirectory() string {
 func newUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up [SCENARIO]",
-		Short: "Start a cluster with traffic and keep it running until interrupted",
-		Long: `Start a cluster of gateway processes and keep it running until interrupted.
+		Short: "Start a mesh with traffic and keep it running until interrupted",
+		Long: `Start a mesh of gateway processes and keep it running until interrupted.
 
 The scenario's traffic continues indefinitely and its events play once. The default is "veltora", which has no events.
 Query the gateways with "pathmesh", inject faults with "pathmesh-lab fault", and watch the live view in a browser.`,

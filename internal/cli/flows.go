@@ -14,7 +14,7 @@ import (
 )
 
 func newFlowsCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "flows", Short: "List owned flows and inbound bindings", GroupID: groupInspect, Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "flows", Short: "List the flows of this gateway, with their paths", GroupID: groupInspect, Args: cobra.NoArgs}
 	request := &pathmeshv1.ListFlowsRequest{}
 	command.Flags().StringVar(&request.Policy, "policy", "", "list only flows of the policy with this `name`")
 	command.Flags().StringVar(&request.Site, "site", "", "list only flows whose remote site has this `name`")

@@ -20,8 +20,8 @@ func newSiteImportCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Add the sites in a CSV file",
-		Long: `Add the sites in a CSV file. It has one row per uplink, with the columns site, region, public_key,
-carrier and capacity, and optionally relay, prefixes, permitted_prefixes, route_preference,
+		Long: `Add the sites in a CSV file. It has one row per uplink, with the columns site, region, carrier and capacity,
+and optionally public_key, relay, gateway_of, prefixes, permitted_prefixes, route_preference,
 segments, segments.SEGMENT.prefixes, segments.SEGMENT.permitted_prefixes,
 route_preference_by_region.REGION, uplink, download_capacity, metered, nat and endpoint.
 

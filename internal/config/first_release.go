@@ -7,10 +7,10 @@ import (
 	"strings"
 )
 
-// secondReleaseFields holds the fields that the second release added without a feature level.
+// secondReleaseFields holds the fields that release 0.2 added without a feature level.
 var secondReleaseFields = map[Kind][]string{KindPolicy: {"action", "sites", "regions"}, KindService: {"failover_delay"}}
 
-// CheckFirstReleaseRules returns an error if e uses something that the first release refused, and that later ones accept at level 1.
+// CheckFirstReleaseRules returns an error if e uses something that release 0.1 refused, and that later ones accept at level 1.
 func (e *Edit) CheckFirstReleaseRules() error {
 	for _, operation := range e.Operations {
 		switch {

@@ -12,7 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// drawLoggedEdit returns an edit that the second release could commit, although the review may refuse it today.
+// drawLoggedEdit returns an edit that release 0.2 could commit, although the review may refuse it today.
 func drawLoggedEdit(t *testing.T, random *rand.Rand, current *config.Config) *config.Edit {
 	if waiting := current.UnconfirmedEdits(); len(waiting) > 0 && random.IntN(6) == 0 {
 		return config.NewExpiry(waiting[random.IntN(len(waiting))].Version)
@@ -44,7 +44,7 @@ func drawLoggedEdit(t *testing.T, random *rand.Rand, current *config.Config) *co
 }
 
 func TestLogOfSecondReleaseReplaysToTheSameVersions(t *testing.T) {
-	const expected = "version 1084, 6 waiting, d88975ece94bc24a2b49330931d923d2" // the result of this test in the second release
+	const expected = "version 1084, 6 waiting, d88975ece94bc24a2b49330931d923d2" // the result of this test in release 0.2
 	current := configtest.WithFeatureLevel(t, configtest.New(t, 8), 3)
 	current.MeshID = config.Digest{} // it depends on the level at which the mesh was created
 	random, history := rand.New(rand.NewPCG(1, 2)), sha256.New()

@@ -12,7 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// Extensions follow the last list of a snapshot and hold the state that the first release of format 1 lacks. Each is its
+// Extensions follow the last list of a snapshot and hold the state that release 0.1 lacks. Each is its
 // tag (1) and its content, in ascending order of tags. An extension whose state is the default is omitted, so a version
 // that uses none keeps its encoding, its digest and its signatures.
 const (

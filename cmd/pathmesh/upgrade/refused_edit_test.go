@@ -59,7 +59,7 @@ func TestLogThatContradictsSignedVersionAcknowledgesNothing(t *testing.T) {
 		disk := requireValue(store.OpenDisk(dataDirectory, t.TempDir(), dataDirectory+".unused"))(t)
 		log, records, err := store.OpenLog(disk, gossip.LogName)
 		checkNoError(t, err)
-		checkNoError(t, log.Rewrite(records[len(records)-1])) // ends the legacy format, as a start of the second release does
+		checkNoError(t, log.Rewrite(records[len(records)-1])) // ends the legacy format, as a start of release 0.2 does
 		disk.Close()
 	}
 	network := startStoredMesh(t, directory)

@@ -20,7 +20,7 @@ import (
 // The packages flow and kernelroute read that journal and its guard file. Never regenerate these files.
 var secondRelease = storedRelease{"second-release", 267, "c788d498b13e0736e721de897cc761fc3e9f309e5914c95102a4aec1d5117d37"}
 
-// restoreIdentity makes the copy of a bound file an original, in the second release's layout: inode number, birth time, data.
+// restoreIdentity makes the copy of a bound file an original, in release 0.2's layout: inode number, birth time, data.
 func restoreIdentity(t *testing.T, path string) {
 	var status unix.Statx_t
 	checkNoError(t, unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status))

@@ -188,7 +188,7 @@ func TestGuardedVersionOutlastsTheActiveOne(t *testing.T) {
 
 func TestPrefixesAreForgottenOnlyAfterRelease(t *testing.T) {
 	options, genesis := createHost(t), configtest.New(t, 6)
-	// This is the state that a gateway of the first release leaves to the package's upgrade.
+	// This is the state that a gateway of release 0.1 leaves to the package's upgrade.
 	netnstest.RunCommands(t, "route add 10.9.0.0/24 dev device proto 74 metric 50")
 	if err := InstallGuard(options, genesis); err != nil {
 		t.Fatal(err)

@@ -52,7 +52,7 @@ func (f *faultDriver) scheduleEvent(text []byte) (scenario.Event, error) {
 		return event, err
 	}
 	if event.Action.ChangesRoutes() {
-		return event, errors.New("an interactive cluster has no route tables; put this event in a scenario for 'run'")
+		return event, errors.New("the mesh of 'up' has no route tables; put this event in a scenario for 'run'")
 	}
 	if len(event.Sites)+len(event.Uplinks) == 0 && event.Trunk == nil && event.Core == nil {
 		return event, errors.New("the selector matches nothing that this action applies to")

@@ -25,7 +25,7 @@ type packetNetwork struct {
 
 func (c *Cluster) createPacketNetwork(recordDelivery func(mesh.SiteID, history.Delivery)) error {
 	if c.group.HostCount() > 1 || c.options.Interactive {
-		return errors.New("--data-plane packets plays a scenario on one machine, so it excludes --hosts and interactive clusters")
+		return errors.New("--data-plane packets plays a scenario on one machine, so it excludes --hosts and the command 'up'")
 	}
 	network, err := packets.NewNetwork(packets.NetworkOptions{Scenario: c.scenario, Now: c.group.Now, RecordDelivery: recordDelivery})
 	if err != nil {

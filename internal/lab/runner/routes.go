@@ -40,7 +40,7 @@ func (c *Cluster) createRouteTables() (err error) {
 		return nil
 	}
 	if o := &c.options; len(o.Hosts) > 1 || o.Interactive || o.DataPlane == history.DataPlanePackets || o.Gateways.PreviousBinary != "" {
-		return errors.New("announce and withdraw events exclude --hosts, --upgrade-from, --data-plane packets and interactive clusters")
+		return errors.New("announce and withdraw events exclude --hosts, --upgrade-from, --data-plane packets and the command 'up'")
 	}
 	tables := &c.routes
 	if tables.namespace, err = netns.New(); err != nil {

@@ -124,7 +124,7 @@ func TestRandomScenariosKeepThePromises(t *testing.T) {
 	}
 }
 
-// With both seeds, a standby at another member was once replaced within its dwell time.
+// Both seeds test the dwell time of a standby at another member.
 func TestRandomClustersKeepThePromises(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, seed := range []uint64{4, 24} {

@@ -8,7 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/jsonfile"
 )
 
-// The second release (commit a5dadaf) wrote this result. Never regenerate it.
+// Release 0.2 wrote this result. Never regenerate it.
 const secondReleasePath = "testdata/second-release.json"
 
 // readJSONValues returns the scalars of a JSON file by their paths.

@@ -15,7 +15,7 @@ import (
 const (
 	// BoundFileName is the one in the data directory. It is empty while the data is lost.
 	BoundFileName = "versions.inode"
-	// externalVersion is its version once the other file exists. The second release, which
+	// externalVersion is its version once the other file exists. Release 0.2, which
 	// lacks that file, stored the log's version instead, and takes this value for a reboot.
 	externalVersion = 0
 

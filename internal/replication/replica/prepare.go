@@ -8,14 +8,14 @@ import (
 	"pathmesh.example/pathmesh/internal/replication/store"
 )
 
-// PrepareLog migrates a log of the first release, and rejects a genesis file that undoes a revocation in the log.
+// PrepareLog migrates a log of release 0.1, and rejects a genesis file that undoes a revocation in the log.
 // It blocks, and must precede gossip.New. A log that cannot be read is left to the Replica, which reports and retries that.
 func PrepareLog(storage store.Storage, genesis *config.Config) error {
 	versions, records, err := store.OpenLog(readOnlyStorage{storage}, gossip.LogName)
 	if err != nil {
 		return err
 	}
-	// The second release rewrites gossip's log at its start, so the legacy format shows that it has applied no entry by its own rules.
+	// Release 0.2 rewrites gossip's log at its start, so the legacy format shows that it has applied no entry by its own rules.
 	if versions.HasLegacyFormat() {
 		if log, readError := readLog(storage, genesis); readError == nil && log.file.HasLegacyFormat() && !log.file.IsCorrupt() {
 			err = log.recordFirstReleaseRefusals()
@@ -34,7 +34,7 @@ type readOnlyStorage struct{ store.Storage }
 
 func (readOnlyStorage) ReadMarker(string) ([]byte, error) { return nil, nil }
 
-// recordFirstReleaseRefusals makes the refusals explicit that the first release logged as bare edits, and that are valid by later rules.
+// recordFirstReleaseRefusals makes the refusals explicit that release 0.1 logged as bare edits, and that are valid by later rules.
 func (l *storedLog) recordFirstReleaseRefusals() error {
 	hasChanges := false
 	for _, entry := range l.entries {

@@ -103,7 +103,7 @@ func TestFlowWithoutPacketsSuffersOnlyFromAnOutage(t *testing.T) {
 	}
 }
 
-// The second release wrote the file, and gave these results for it.
+// Release 0.2 wrote the file, and gave these results for it.
 func TestFileOfTheSecondReleaseIsReadWhole(t *testing.T) {
 	store := NewStore("testdata/second-release", slog.New(slog.DiscardHandler))
 	query := Query{Period: Period{testEpoch, getMinuteTime(2)}, Prefix: netip.PrefixFrom(callerAddress, 32)}

@@ -7,13 +7,13 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// UnmarshalCBOR also accepts the three fields of the second release.
+// UnmarshalCBOR also accepts the three fields of release 0.2.
 func (u *Usage) UnmarshalCBOR(data []byte) error {
 	type fields Usage
 	return cbor.Unmarshal(padArray(data, 4), (*fields)(u))
 }
 
-// UnmarshalCBOR also accepts the five fields of the second release.
+// UnmarshalCBOR also accepts the five fields of release 0.2.
 func (r *FlowRecord) UnmarshalCBOR(data []byte) error {
 	type fields FlowRecord
 	return cbor.Unmarshal(padArray(data, 6), (*fields)(r))
