@@ -47,6 +47,7 @@ func TestInspectionCommands(t *testing.T) {
 		"status --wait 30s":        `(?s)Site: +site-6 .*version 1\n.*\nlte +up +cellular, metered +0 +0bit +100Mbit`,
 		"peers":                    `\nsite-1 +region-1 .* [\d.]+ms +\w+ > site-1:\w+\n`,
 		"paths SITE-1":             `\n\w+ > site-1:\w+ +alive +[\d.]+ms`,
+		"paths site-4":             `^No path to site-4 is measured.*ping site-4`,
 		"explain --site site-1":    `(?s)SLA: +no limits\n.* alive .* met `,
 		"explain --site site-4":    `No path to site-4`,
 		"__complete flows --site ": `^site-1\nsite-2\n`,

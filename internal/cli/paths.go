@@ -29,6 +29,10 @@ PROTECTED BY appears while a path has a standby, or its loss is being repaired.`
 				return err
 			}
 			return options.printResult(command, response, func(output *textOutput) {
+				if site := command.Flags().Arg(0); site != "" && len(response.Paths) == 0 {
+					output.writeLinef("No path to %s is measured, because it is not a peer. To test its paths, run 'pathmesh ping %s'.", site, site)
+					return
+				}
 				headings := slices.Concat(pathStatusHeadings, []string{"MTU"})
 				if slices.ContainsFunc(response.Paths, func(status *pathmeshv1.PathStatus) bool { return formatProtection(status) != "" }) {
 					headings = append(headings, "PROTECTED BY")
