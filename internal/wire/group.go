@@ -72,7 +72,7 @@ const (
 //	class:    segment | service
 //	join:     label - previous label (signed) | ID - previous ID (signed) | rate | version - previous version (signed) | parent | key
 //	key:      address size (1) | segment | protocol (1) | local and remote port (2 each) | local and remote address
-//	answer:   label - previous label (signed) | query index | initiator and flags (1) | cookie (8)
+//	answer:   label - previous label (signed) | query index | initiator and flags (1) | idle seconds (1) | cookie (8)
 //
 // A decision, class or policy that the mask omits equals that of the previous group. So the
 // groups of policies that rank paths alike share one decision, and each further one takes about four bytes.
@@ -127,6 +127,7 @@ type TupleAnswer struct {
 	HasNoOrphans bool
 	IsOwned      bool // the local site owns the record's Label
 	Initiator    mesh.Initiator
+	IdleSeconds  uint8  // since the connection's last packet; the maximum stands for any longer time
 	Cookie       uint64 // 0 if the site has none
 }
 
@@ -228,7 +229,7 @@ func (c *groupCodecState) appendRecord(data []byte, record *GroupRecord) []byte 
 		answer := &record.Answer
 		flags := byte(answer.Initiator) | encodeFlag(answer.IsKnown, answerIsKnown) | encodeFlag(answer.HasNoOrphans, answerHasNoOrphans) |
 			encodeFlag(answer.HasLostState, answerHasLostState) | encodeFlag(answer.IsOwned, answerIsOwned)
-		data = binary.BigEndian.AppendUint64(append(binary.AppendUvarint(data, uint64(answer.QueryIndex)), flags), answer.Cookie)
+		data = binary.BigEndian.AppendUint64(append(binary.AppendUvarint(data, uint64(answer.QueryIndex)), flags, answer.IdleSeconds), answer.Cookie)
 	}
 	data[maskOffset] |= mask
 	return data
@@ -370,6 +371,6 @@ func readTupleAnswer(reader *Reader) TupleAnswer {
 	}
 	return TupleAnswer{
 		QueryIndex: index, IsKnown: flags&answerIsKnown != 0, HasLostState: flags&answerHasLostState != 0, HasNoOrphans: flags&answerHasNoOrphans != 0,
-		IsOwned: flags&answerIsOwned == 0, Initiator: initiator.Reverse(), Cookie: reader.ReadUint64(),
+		IsOwned: flags&answerIsOwned == 0, Initiator: initiator.Reverse(), IdleSeconds: reader.ReadUint8(), Cookie: reader.ReadUint64(),
 	}
 }

@@ -43,7 +43,7 @@ var (
 		{Kind: RecordQuery, Key: ipv4Key},
 		{Kind: RecordAnswer, Label: 6, Answer: TupleAnswer{QueryIndex: 300, IsKnown: true, IsOwned: true, Initiator: mesh.InitiatorRemote, Cookie: 11}},
 		{Kind: RecordDeny, MemberID: 9, IsTableFull: true},
-		{Kind: RecordAnswer, Answer: TupleAnswer{HasLostState: true, HasNoOrphans: true}},
+		{Kind: RecordAnswer, Answer: TupleAnswer{HasLostState: true, HasNoOrphans: true, IdleSeconds: 7}},
 	}
 )
 

@@ -1,6 +1,8 @@
 package conntrack
 
 import (
+	"math"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -122,6 +124,7 @@ func (t *Table) AnswerQuery(now mesh.Time, routes *rib.Table, site mesh.SiteID, 
 		t.visitConnection(&key, func(_ *shard, c *connection) {
 			answer.IsKnown, answer.Initiator, answer.Cookie, group = !c.isQuerying || c.initiator != mesh.InitiatorUnknown, c.initiator, c.cookie, c.group
 			answer.HasLostState = answer.HasLostState || c.hasFlags(flagInDoubt)
+			answer.IdleSeconds = uint8(min(max(toSecond(now), c.lastSecond)-c.lastSecond, math.MaxUint8))
 		})
 	}
 	return answer, group

@@ -92,8 +92,8 @@ func TestIdleConnectionLeavesADepartedMemberForAnother(t *testing.T) {
 	}
 }
 
-// Both members still have the connection in a group, and their answers do not say which of them sent last.
-func TestRebootedGatewayWhoseHostSendsFirstReachesTheCluster(t *testing.T) {
+// Both members still have the connection in a group.
+func TestRebootedGatewayWhoseHostSendsFirstSelectsTheMemberThatLastSent(t *testing.T) {
 	for _, isMemberLast := range []bool{false, true} {
 		m, first := newClusterMesh(t)
 		last := m.hub
@@ -107,7 +107,10 @@ func TestRebootedGatewayWhoseHostSendsFirstReachesTheCluster(t *testing.T) {
 		packet := newPacket(pairTuple, 0)
 		m.client.injectPackets(packet)
 		m.client.waitForRelease()
-		m.sites[m.client.findRoute(pairTuple).Site()].expectPackets(packet) // Either member has the host.
+		if site := m.client.findRoute(pairTuple).Site(); site != last.options.Site {
+			t.Fatalf("the connection leads to site %d, expected %d", site, last.options.Site)
+		}
+		last.expectPackets(packet)
 		last.transferPackets(m.client, newPacket(pairTuple.Reverse(), 0))
 		m.client.transferPackets(last, packet)
 	}

@@ -39,6 +39,7 @@ type query struct {
 	deadline        mesh.Time
 	holderSite      mesh.SiteID // the last that has named a group which leads to it
 	holderTime      mesh.Time
+	packetTime      mesh.Time     // of the connection's last packet at holderSite, to a second
 	unansweredSites []mesh.SiteID // empty once it has ended
 }
 
@@ -163,10 +164,10 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
 			group = t.learnGroup(now, site, &records[index-1])
 		}
-		if named := t.FindGroup(now, asked.answer.handle); group != nil && named != nil && group.IsOwned && named.IsOwned && group.Version < named.Version {
-			group = nil // The site was silent after an earlier reboot, and the flow has been placed again since.
+		if packetTime := now.Add(-time.Duration(record.Answer.IdleSeconds) * time.Second); group != nil && t.isFormerHolder(now, asked.query, group, packetTime) {
+			group = nil
 		} else if group != nil {
-			asked.holderSite, asked.holderTime = site, now
+			asked.holderSite, asked.holderTime, asked.packetTime = site, now, packetTime
 		}
 		asked.unansweredSites = slices.DeleteFunc(asked.unansweredSites, func(other mesh.SiteID) bool { return other == site })
 		state := t.getSiteState(site)
@@ -177,6 +178,18 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		} else if group != nil {
 			t.emitEvent(now, Event{Kind: EventNamed, Group: group, Answer: &asked.answer})
 		}
+	}
+}
+
+// isFormerHolder reports whether the flow of asked has left group, where it had a packet at packetTime, for one that another site has named.
+func (t *Table) isFormerHolder(now mesh.Time, asked *query, group *Group, packetTime mesh.Time) bool {
+	switch named := t.FindGroup(now, asked.answer.handle); {
+	case named == nil:
+		return false
+	case group.IsOwned && named.IsOwned && group.Version != named.Version:
+		return group.Version < named.Version // The site was silent after an earlier reboot, and the flow has been placed again since.
+	default: // The members of a cluster share the host, so the last packet shows which of them has the flow.
+		return t.options.Config.IsSameSite(group.Site(), named.Site()) && packetTime < asked.packetTime
 	}
 }
 
