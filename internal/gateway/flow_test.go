@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/netip"
 	"runtime"
 	"testing"
@@ -88,10 +89,16 @@ func TestOwnerThatRestartsWhileUnreachableRecoversItsFlow(t *testing.T) {
 	}
 }
 
-// BenchmarkHubLosesUplink fails the uplink that carries the 1,000,000 flows of a hub with 3,000 peers. It reports
-// the hub's processing time from the first move to the last of the 250,000 critical flows, and to the last flow.
+// BenchmarkHubLosesUplink fails the uplink that carries the flows of a hub with 3,000 peers, a quarter of them critical. It reports the
+// hub's processing time from the first move to the last: of a group, which is all that the forwarder needs, and of the Flow API's events.
 func BenchmarkHubLosesUplink(b *testing.B) {
-	const peerCount, flowCount = 3000, 1_000_000
+	for _, flowCount := range []int{12_000, 1_000_000} {
+		b.Run(fmt.Sprint(flowCount, " flows"), func(b *testing.B) { benchmarkUplinkFailure(b, flowCount) })
+	}
+}
+
+func benchmarkUplinkFailure(b *testing.B, flowCount int) {
+	const peerCount = 3000
 	for b.Loop() {
 		network := gatewaytest.NewMesh(b, configtest.New(b, 1+peerCount, policy.Spec{Name: "voice", Priority: new(1)}))
 		hub := network.Nodes[0]
@@ -114,7 +121,7 @@ func BenchmarkHubLosesUplink(b *testing.B) {
 }
 
 func measureUplinkFailure(b *testing.B, network *gatewaytest.Mesh, hub *gatewaytest.Node) {
-	var elapsedTime, criticalTime, totalTime, longestWakeup time.Duration
+	var elapsedTime, groupTime, criticalTime, totalTime, longestWakeup time.Duration
 	var hasMoved, hasMovedCritical bool
 	hub.OnFlowEvent = func(event flow.Event) {
 		hasMoved, hasMovedCritical = true, hasMovedCritical || event.Policy != policy.DefaultID
@@ -125,6 +132,9 @@ func measureUplinkFailure(b *testing.B, network *gatewaytest.Mesh, hub *gatewayt
 		}
 		if hasMoved {
 			totalTime = elapsedTime
+		}
+		if groupTime == 0 && hub.Flows().UplinkFlowCount(0) == 0 {
+			groupTime = elapsedTime
 		}
 		if hasMovedCritical {
 			criticalTime = elapsedTime
@@ -139,6 +149,7 @@ func measureUplinkFailure(b *testing.B, network *gatewaytest.Mesh, hub *gatewayt
 			b.Fatalf("%s has %d flows on the failed uplink, expected 0", node.Site.Name, count)
 		}
 	}
+	b.ReportMetric(groupTime.Seconds()*1000, "groups-ms")
 	b.ReportMetric(criticalTime.Seconds()*1000, "critical-ms")
 	b.ReportMetric(totalTime.Seconds()*1000, "all-ms")
 	b.ReportMetric(longestWakeup.Seconds()*1000, "max-wakeup-ms")
