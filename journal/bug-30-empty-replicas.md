@@ -20,7 +20,7 @@ Any packet can delay a formation, but only a handshake that decrypts with the me
 | Attempt | Result with the released deployment guide |
 |---|---|
 | A founding command (commit "Try a founding command for a new mesh", and its revert) | Fails in step 4: no site is ready after 30 s. That breaks the promise that the guide runs as written |
-| **Kept:** the first group waits until a site other than the replicas states version 1 | All nine steps pass |
+| The first group waits until a site other than the replicas states version 1 | All nine steps pass |
 
 **Cost.** A new mesh whose genesis file has other sites with keys needs one of them running, or `replica restore`. The released documents demand only the five replicas, so a script that waits for those first must change.
 
@@ -40,21 +40,18 @@ the gateway's version is no evidence, and it takes the second history as it woul
 
 | Option | Result |
 |---|---|
-| Always `replica found` | Closes every case, but every script that follows the released guide stops at its first start. Not built again |
+| **Kept:** always `replica found` | Closes every case. A script that follows the guide of 0.3 needs that one line, and the status names it |
 | A setting, as etcd's `initial-cluster-state` | Configuration management restores it with the machine. Rejected by argument |
 | The genesis file's modification time | `cp` and `install` renew it, so a reinstalled replica looks new. Rejected by argument |
-| **Kept:** `init` writes its time into the file, and counts as the statement for 15 minutes; later, `replica found` | The guide runs unchanged. A deployment by hand takes one more command, which the status names |
+| `init` writes its time into the file, and counts as the statement for 15 minutes; later, `replica found` | The guide runs unchanged. A deployment by hand takes one more command, which the status names |
 
-The time is outside the snapshot, so mesh IDs stay reproducible. Files below level 5 have none, because release 0.3 must read them: an existing mesh's original file never founds a group again.
-`accept-local-version` at one replica used to pass for a recorded first group, and no longer does.
-
-**What remains.** A mesh whose five replicas lose every file and restart within 15 minutes of `init`, and hear no later version, begins at version 1 again.
-So does one whose clocks read that time at every boot, as from an image without a real-time clock. `TestEmptyReplicasWithinTheFoundingPeriodReuseNoVersionNumber` is the expected failure.
-The statement is then `init` itself. The old expected failure ran in exactly that period; its replacement keeps the fault, lets the period pass, and demands a refusal.
-
-A replica could erase the time from its genesis file once the group has formed, but the fault is that it gets that file again. So within those minutes the inputs stay equal, and only the command in every deployment closes the case.
+The 15 minutes left a case: five replicas that lost every file and restarted within that time, and heard no later version, began at version 1 again.
+So did replicas whose clocks read that time at every boot, as from an image without a real-time clock. A replica could have erased the time from its genesis file,
+but the fault is that it gets that file again. So the period is gone, and with it the wait for another site's version: the command is the only way to a first group besides `restore`.
+The lab gives it at the first start of its replicas. `replica found --wait` waits for the gateway's start and the group, for scripts.
+The time stays in the file, because the forwarder takes it as proof that a first start has lost no connections.
 
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
 `TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore, and fails likewise.
 `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber` was an expected failure, and `TestRestoreFoundsMeshWithoutItsBranches` covers its override.
-`TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber` was an expected failure too. `founding_test.go` in `replication` and `cli` covers the command.
+`TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber` was an expected failure too. It now wipes the replicas seconds after their first start, which was the last open case. `founding_test.go` in `replication` and `cli` covers the command.

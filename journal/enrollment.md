@@ -75,4 +75,3 @@ and an enrolled or revoked site could hold four downloads for an hour.
 - A sender who has seen one handshake and can forge many source addresses uses up a hub's 100 handshakes a second. A cookie would end that.
 - An enrollment that commits in the second in which its token expires may be reported as expired by another hub. A new token repairs that.
 - A sender who has the tag's key can learn a hub's version, and a hub that answers "pending" for ever holds a machine until `--timeout`.
-- A replica that starts within 15 minutes of `init` keeps that permit until it joins a group or stops.

@@ -176,13 +176,14 @@ type branchShard struct {
 func (s *branchShard) addBranch(genesis *config.Config, site *config.Site) (err error) {
 	p := &branch{site: site, shard: s, destinations: []mesh.SiteID{hubSite}}
 	options := gateway.Options{
-		Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, IsNewMesh: true,
+		Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis,
 		Storage: store.NewMemory(), Executor: p, Sender: p, OnFlowEvent: p.recordFlowEvent,
 	}
 	rand.Read(options.Seed[:])
 	if p.core, err = gateway.New(clock.Read(), options); err != nil {
 		return err
 	}
+	_, _ = p.core.ConfigPlane().FoundGroup(clock.Read()) // Only the replicas accept it.
 	p.core.Transport().SetPeerObserver(func(site mesh.SiteID, state *transport.PeerState) {
 		if site == hubSite {
 			p.session = state

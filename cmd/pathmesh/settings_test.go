@@ -45,6 +45,7 @@ func startProcessMesh(t *testing.T, branchFields string) (processes []gatewayPro
 			settings = "{" + pathSettings + ", " + branchFields + "}"
 		}
 		processes = append(processes, gatewayProcess{gateway, t, startProcess(t, gateway, settings, "echo $$ > gateway.pid; exec 2> gateway.log", nil)})
+		gateway.FoundGroup()
 	}
 	for _, process := range processes {
 		process.WaitUntilReady()

@@ -10,20 +10,17 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
 )
 
-func TestReplicasWithOldGenesisFileWaitForFoundingCommand(t *testing.T) {
+func TestNewReplicasWaitForFoundingCommand(t *testing.T) {
 	gateways := daemontest.NewMesh(t, 5)
 	for _, gateway := range gateways {
-		file := config.GenesisFile{Config: gateway.Genesis, CreationTime: time.Now().Add(-config.FoundingPeriod)}
-		if err := file.Write(gateway.Settings.GenesisFile); err != nil {
-			t.Fatal(err)
-		}
+		gateway.IsFounder = false
 		gateway.Start()
 	}
 	daemontest.WaitUntil(t, "the replicas ask for the command", func() bool {
 		_, output := executeAtGateway(t, gateways[0], "replica status")
 		return strings.Count(output, "pathmesh replica found") == len(gateways)
 	})
-	if code, output := executeAtGateway(t, gateways[2], "replica found"); code != 0 {
+	if code, output := executeAtGateway(t, gateways[2], "replica found --wait 1m"); code != 0 || !strings.Contains(output, "has formed") {
 		t.Fatal(output)
 	}
 	for _, gateway := range gateways {

@@ -67,6 +67,9 @@ func newGenesisCommand(options *globalOptions, creationTime time.Time, getGenesi
 		return printValue(command, options, summary, func(output *textOutput) {
 			output.writeLinef("wrote %s: version %d of mesh %.16s, with %s and %s", *outputPath, summary.Version, summary.MeshID,
 				formatQuantity(summary.SiteCount, "site", "sites"), formatQuantity(summary.PolicyCount, "policy", "policies"))
+			if !creationTime.IsZero() {
+				output.writeLinef("start the gateways with it, and then run 'pathmesh replica found' once, on any replica")
+			}
 		})
 	}
 	return command

@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strconv"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
 )
 
 func newReplicaCommand(options *globalOptions) *cobra.Command {
@@ -74,28 +78,43 @@ It catches up and votes without further steps. Replace one replica at a time.
 }
 
 func newReplicaFoundCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var waitTimeout time.Duration
+	command := &cobra.Command{
 		Use:   "found",
 		Short: "Declare that the mesh is new, so that five empty replicas start at version 1",
 		Long: `Declare that the mesh is new, so that five empty replicas start at version 1.
 
-Run it once, on one replica, at the first deployment. It is not needed if a replica was started
-within 15 minutes of 'pathmesh init'. Never run it for a mesh that has taken an edit: version
-numbers would be used again. Use 'pathmesh replica restore' for that.`,
+Run it once, on one replica, at the first deployment. Never run it for a mesh that has taken
+an edit: version numbers would be used again. Use 'pathmesh replica restore' for that.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			response, err := options.newClient().Config.FoundReplicaGroup(command.Context(), &pathmeshv1.FoundReplicaGroupRequest{})
+			response, err := foundReplicaGroup(command.Context(), options.newClient(), waitTimeout)
 			if err != nil {
 				return err
 			}
 			return options.printResult(command, response, func(output *textOutput) {
 				if response.HasGroup {
-					output.writeLinef("the replica group has already formed")
+					output.writeLinef("the replica group has formed")
 					return
 				}
 				output.writeLinef("the replica group forms once all five replicas are in contact; 'pathmesh replica status' shows it")
 			})
 		},
+	}
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this `duration` for the gateway to start and the group to form, and fail if it has not")
+	return command
+}
+
+// foundReplicaGroup requires the group to have formed only if waitTimeout is positive.
+func foundReplicaGroup(ctx context.Context, gatewayClient *client.Client, waitTimeout time.Duration) (*pathmeshv1.FoundReplicaGroupResponse, error) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(statusPollInterval) {
+		response, err := gatewayClient.Config.FoundReplicaGroup(ctx, &pathmeshv1.FoundReplicaGroupRequest{})
+		if err == nil && waitTimeout > 0 && !response.HasGroup {
+			err = fmt.Errorf("the replica group has not formed after %v; 'pathmesh replica status' shows why", waitTimeout)
+		}
+		if err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return response, err
+		}
 	}
 }
 

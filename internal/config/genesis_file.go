@@ -21,9 +21,8 @@ const (
 	// levelCreationTime is the level of the first release that can read a creation time.
 	levelCreationTime FeatureLevel = 5
 
-	// FoundingPeriod is the time after its creation for which a mesh counts as new without an operator's command.
-	// It covers a scripted deployment. The edits of that period are all that five empty replicas can overwrite unasked.
-	FoundingPeriod = 15 * time.Minute
+	// newMeshPeriod is the time after a mesh's creation in which a gateway without data assumes that it never had any flows.
+	newMeshPeriod = 15 * time.Minute
 )
 
 // GenesisFile is the contents of a genesis file.
@@ -33,9 +32,9 @@ type GenesisFile struct {
 	CreationTime time.Time
 }
 
-// IsNewMesh reports whether the mesh was created within FoundingPeriod of now. Either clock may be ahead.
+// IsNewMesh reports whether the mesh was created within newMeshPeriod of now. Either clock may be ahead.
 func (f GenesisFile) IsNewMesh(now time.Time) bool {
-	return now.Sub(f.CreationTime).Abs() < FoundingPeriod
+	return now.Sub(f.CreationTime).Abs() < newMeshPeriod
 }
 
 // Write atomically replaces the file at path.

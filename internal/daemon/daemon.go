@@ -221,7 +221,7 @@ func (d *daemon) createGateway() (err error) {
 	executor := loop.NewExecutor(d.loop)
 	d.addCleanup(executor.Wait) // Disk writes must end before the directories are unlocked.
 	options := gateway.Options{
-		Site: d.site, Key: d.key, Genesis: d.genesis, IsNewMesh: d.isNewMesh, ReadWallClock: time.Now,
+		Site: d.site, Key: d.key, Genesis: d.genesis, ReadWallClock: time.Now,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy, DisableGrants: d.settings.DisableGrants,
 		DisableStandby:         d.settings.DisableStandby,

@@ -85,7 +85,6 @@ type Options struct {
 	OnEvent     func(Event)
 
 	ReadWallClock  func() time.Time          // see replication.Options
-	IsNewMesh      bool                      // see replication.Options
 	PrepareVersion func(next *config.Config) // see replication.Options
 
 	// A fleet query reports the release, and the driver's reasons why the gateway is not ready.
@@ -149,7 +148,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Site: options.Site, Key: options.Key, Genesis: options.Genesis,
 		Storage: options.Storage, Executor: options.Executor, Random: random, Logger: options.Logger,
 		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState,
-		ReadWallClock: options.ReadWallClock, IsNewMesh: options.IsNewMesh, PrepareVersion: options.PrepareVersion,
+		ReadWallClock: options.ReadWallClock, PrepareVersion: options.PrepareVersion,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load configuration: %w", err)

@@ -28,7 +28,8 @@ type event struct {
 
 // cluster runs configuration planes in virtual time, and checks P2 whenever one applies a version.
 type cluster struct {
-	isFoundingPeriodOver bool
+	// isNewMesh gives each replica the founding command at its first start.
+	isNewMesh bool
 
 	tb      testing.TB
 	now     mesh.Time
@@ -67,7 +68,7 @@ func newStoppedCluster(tb testing.TB, inventory config.InventorySpec, seed uint6
 		tb.Fatal(err)
 	}
 	c := &cluster{
-		tb: tb, now: mesh.Time(time.Hour), random: rand.New(rand.NewPCG(seed, 0)), genesis: genesis,
+		tb: tb, now: mesh.Time(time.Hour), random: rand.New(rand.NewPCG(seed, 0)), genesis: genesis, isNewMesh: true,
 		delay: 10 * time.Millisecond, jitter: 2 * time.Millisecond, diskDelay: 2 * time.Millisecond,
 		blocked: map[[2]*node]bool{}, addedDelays: map[*node]time.Duration{}, digests: map[uint64]config.Digest{},
 	}

@@ -1,13 +1,11 @@
 package replication_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func (n *node) foundGroup() (hasGroup bool, err error) {
@@ -20,7 +18,6 @@ func TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber(t *testing.T) {
 	for _, siteCount := range []int{5, 6} {
 		c := newCluster(t, siteCount)
 		c.nodes[0].commitEdits(1)
-		c.isFoundingPeriodOver = true
 		c.wipeReplicasAlone()
 		if siteCount > 5 {
 			c.stateFirstVersion()
@@ -33,21 +30,9 @@ func TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber(t *testing.T) {
 	}
 }
 
-func TestEmptyReplicasWithinTheFoundingPeriodReuseNoVersionNumber(t *testing.T) {
-	c := newCluster(t, 5)
-	c.nodes[0].commitEdits(1)
-	c.wipeReplicasAlone()
-	var violation error
-	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version == 2 {
-		violation = errors.New("a second edit was acknowledged as version 2, expected a refusal or a higher version")
-	}
-	knownbug.ExpectFailure(t, 30, violation)
-}
-
 func TestAcceptedLocalVersionDoesNotFoundGroup(t *testing.T) {
 	c := newCluster(t, 5)
 	c.nodes[0].commitEdits(1)
-	c.isFoundingPeriodOver = true
 	c.wipeReplicasAlone()
 	checkError(t, awaitResult(c.nodes[0], time.Second, c.nodes[0].plane.AcceptLocalVersion), "")
 	c.checkEditsRefused("does not show that the mesh is new")
@@ -56,7 +41,7 @@ func TestAcceptedLocalVersionDoesNotFoundGroup(t *testing.T) {
 func TestCommandAtAnyReplicaFoundsGroupAtFirstVersion(t *testing.T) {
 	for _, index := range []int{0, 3} {
 		c := newStoppedCluster(t, configtest.NewInventory(6), 1)
-		c.isFoundingPeriodOver = true
+		c.isNewMesh = false
 		startNodes(c.nodes[index])
 		_, err := c.nodes[index].foundGroup() // before the others run, and without the branch
 		checkError(t, err, "")
@@ -79,7 +64,6 @@ func TestFoundingCommandIsRefusedBesideLaterVersion(t *testing.T) {
 	c := newEditedCluster(t)
 	_, err := c.nodes[0].foundGroup()
 	checkError(t, err, "the mesh is not new")
-	c.isFoundingPeriodOver = true
 	wipeNodes(c.replicas()...)
 	c.runFor(5 * time.Second)
 	_, err = c.nodes[0].foundGroup()

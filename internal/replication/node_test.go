@@ -40,6 +40,7 @@ type node struct {
 	appliedVersion uint64  // the highest on which any process of the node routed
 
 	maxFeatureLevel config.FeatureLevel // that peers see, or 0 for this release's
+	hasStarted      bool
 }
 
 // process is one run of a gateway. It implements the plane's network, peers, executor and storage.
@@ -62,7 +63,7 @@ func (n *node) startProcess() (err error) {
 	c := n.cluster
 	p := &process{Memory: n.disk, node: n, probeTimes: map[mesh.SiteID]mesh.Time{}}
 	p.plane, err = replication.New(c.now, replication.Options{
-		Site: n.site, Key: n.key, Genesis: n.genesis, Storage: p, Executor: p, Network: p, Peers: p, IsNewMesh: !c.isFoundingPeriodOver,
+		Site: n.site, Key: n.key, Genesis: n.genesis, Storage: p, Executor: p, Network: p, Peers: p,
 		ReadWallClock: c.readWallClock,
 		Random:        rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.newLogger(),
 		OnApply:       func(mesh.Time, *config.Config) { n.checkVersionOrder() },
@@ -71,7 +72,10 @@ func (n *node) startProcess() (err error) {
 	if err != nil {
 		return err
 	}
-	n.process = p
+	if c.isNewMesh && !n.hasStarted {
+		_, _ = p.plane.FoundGroup(c.now) // A branch refuses it.
+	}
+	n.process, n.hasStarted = p, true
 	n.checkVersionOrder()
 	p.runPeriodically(tickInterval, func() {})
 	p.runPeriodically(probeInterval, p.sendProbes)

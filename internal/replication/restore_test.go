@@ -102,7 +102,7 @@ func (c *cluster) stateFirstVersion() {
 func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
 	c := newEditedCluster(t)
 	c.wipeReplicasAlone()
-	checkResult(t, c.nodes[0].submitEdit(c.newEdit(0)), refused, "no other gateway has confirmed that the mesh is new")
+	checkResult(t, c.nodes[0].submitEdit(c.newEdit(0)), refused, "does not show that the mesh is new")
 	startNodes(c.branch())
 	c.runFor(10 * time.Second)
 	checkError(t, c.nodes[0].restoreGroup(false), "")
@@ -111,6 +111,7 @@ func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
 
 func TestRestoreFoundsMeshWithoutItsBranches(t *testing.T) {
 	c := newStoppedCluster(t, configtest.NewInventory(6), 1)
+	c.isNewMesh = false
 	startNodes(c.replicas()...)
 	c.runFor(5 * time.Second)
 	checkError(t, c.nodes[0].restoreGroup(false), "")
@@ -269,7 +270,9 @@ func TestRestoreNamesEditsOfGroupThatRestartedTheNumbers(t *testing.T) {
 	for _, restart := range []func(...*node){func(...*node) {}, startNodes, rebootNodes} {
 		c := newEditedCluster(t)
 		c.wipeReplicasAlone()
-		c.stateFirstVersion()
+		_, err := c.nodes[3].foundGroup() // an operator's mistake
+		checkError(t, err, "")
+		c.runFor(5 * time.Second)
 		edit := c.newEdit(0)
 		checkResult(t, c.nodes[0].submitEdit(edit), acknowledged, "")
 		c.runFor(time.Second)
@@ -388,14 +391,15 @@ func TestEditsResumeWithTwoEmptyDisksBesideReplicaThatNeverJoined(t *testing.T) 
 	c.checkRecovery()
 }
 
-// The five pass for a new mesh until a branch reports version 4. A backup must then not count beside four complete logs.
+// After a mistaken founding command, the five pass for a new mesh until a branch reports version 4. A backup must then not count beside four complete logs.
 func TestEvidenceOfEarlierGroupVoidsFirstGroupRecord(t *testing.T) {
 	c := newEditedCluster(t)
 	first, backup := c.nodes[0], c.nodes[0].disk.Clone()
 	c.wipeReplicasAlone()
 	startNodes(c.replicas()...)
 	c.runFor(300 * time.Millisecond)
-	first.wake(func(now mesh.Time) { first.plane.ObservePeerVersion(now, c.branch().site, 1) })
+	_, err := first.foundGroup()
+	checkError(t, err, "")
 	c.runFor(500 * time.Millisecond)
 	if record, _ := c.nodes[1].disk.ReadBoundFile("replica.inode"); len(record) == 0 {
 		t.Fatal("site-2 has no record of a first group, expected one")

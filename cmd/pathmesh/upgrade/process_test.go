@@ -137,7 +137,7 @@ func startRelease(t *testing.T, initial release) []*site {
 		s.startProcess(initial.program)
 		sites = append(sites, s)
 	}
-	// A genesis file of an earlier feature level does not state that the mesh is new. The previous release does not ask.
+	// The previous release forms its first group unasked.
 	daemontest.WaitUntil(t, "the first replica takes the founding command", func() bool {
 		_, err := sites[0].client.Config.FoundReplicaGroup(t.Context(), &pathmeshv1.FoundReplicaGroupRequest{})
 		return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented

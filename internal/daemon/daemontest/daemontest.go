@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
@@ -36,6 +38,8 @@ type Gateway struct {
 	Client   *client.Client
 	// LogOutput replaces the test's output as the destination of the log, from the next Start.
 	LogOutput io.Writer
+	// IsFounder makes the next Start call FoundGroup. It is set on the replicas of a new mesh.
+	IsFounder bool
 
 	tb   testing.TB
 	stop func()
@@ -95,6 +99,7 @@ func newGateway(tb testing.TB, genesis *config.Config, site *config.Site) *Gatew
 	}
 	gateway := &Gateway{
 		Site: site, Genesis: genesis, Settings: gatewaySettings, Client: client.New(gatewaySettings.APISocket), tb: tb, stop: func() {},
+		IsFounder: genesis.IsReplica(site.ID),
 	}
 	tb.Cleanup(func() {
 		gateway.Stop()
@@ -130,6 +135,19 @@ func (g *Gateway) Start() {
 		}
 		g.Client.Close()
 	})
+	if g.IsFounder {
+		g.FoundGroup()
+	}
+}
+
+// FoundGroup states that the mesh is new, once the gateway answers. A gateway that is no replica, or knows a later version, ignores it.
+func (g *Gateway) FoundGroup() {
+	g.tb.Helper()
+	WaitUntil(g.tb, g.Site.Name+" takes the founding command", func() bool {
+		_, err := g.Client.Config.FoundReplicaGroup(g.tb.Context(), &pathmeshv1.FoundReplicaGroupRequest{})
+		return err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition
+	})
+	g.IsFounder = false
 }
 
 // Stop stops the gateway if it runs, and keeps its directories.

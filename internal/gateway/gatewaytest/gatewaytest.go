@@ -75,13 +75,15 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 		options := gateway.Options{
 			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID), GroupMemory: new(mesh.HeapMemory),
 			Storage: store.NewMemory(), Executor: node, Sender: node, OnFlowEvent: func(event flow.Event) { node.OnFlowEvent(event) },
-			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) }, IsNewMesh: true,
+			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) },
 		}
 		for _, modify := range modifiers {
 			modify(&options)
 		}
 		node.options = options
 		node.Restart(tb)
+		// A branch refuses this, and so does a replica whose storage has a later version.
+		_, _ = node.ConfigPlane().FoundGroup(m.Now)
 		for index, uplink := range site.Uplinks {
 			node.attachPort(mesh.UplinkIndex(index), port{endpoint: uplink.Endpoint})
 		}

@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/packets"
@@ -147,7 +149,15 @@ func (s *site) bootGateway() error {
 	if err == nil && !isConnected {
 		return fmt.Errorf("gateway %s did not open its API socket within %v", s.spec.Name, apiTimeout)
 	}
-	return err
+	if err != nil || !s.cluster.genesis.IsReplica(s.spec.ID) || s.cluster.group.RestartCount() > 0 {
+		return err
+	}
+	// The previous release forms its first group unasked, and does not know this method.
+	_, err = session.client.Config.FoundReplicaGroup(s.cluster.ctx, &pathmeshv1.FoundReplicaGroupRequest{})
+	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+		return fmt.Errorf("found the replica group at %s: %w", s.spec.Name, err)
+	}
+	return nil
 }
 
 func (c *Cluster) waitForVersions() error {

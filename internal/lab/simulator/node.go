@@ -150,7 +150,7 @@ func (n *node) processEvents() error {
 	n.admitPackets()
 	if n.launchTime <= n.now {
 		n.launchTime = scenario.Forever
-		return n.startProcess()
+		return n.startFirstProcess()
 	}
 	if n.dataPlane != nil {
 		n.dataPlane.Advance(n.now)

@@ -81,8 +81,12 @@ func (g *Gossip) DescribeWait() string {
 	case c.quorumVersion != 0:
 		return fmt.Sprintf("the configuration data is lost or new (%s): catching up with version %d", c.lossReason, c.quorumVersion)
 	}
-	return fmt.Sprintf("the configuration data is lost or new (%s): waiting for a quorum of the replicas; "+
+	description := fmt.Sprintf("the configuration data is lost or new (%s): waiting for a quorum of the replicas; "+
 		"`pathmesh accept-local-version` routes on version %d without one", c.lossReason, g.current.config.Version)
+	if g.current.config.Version == 1 {
+		description += "; a new mesh needs `pathmesh replica found` once, on any replica"
+	}
+	return description
 }
 
 // AcceptLocalVersion makes a gateway with lost data route on the version that it holds, as after a reboot.

@@ -43,11 +43,6 @@ func (g *Gossip) FindLaterVersion(now mesh.Time) (evidence wire.VersionEvidence)
 	return evidence
 }
 
-// MayBeIsolated reports whether the inventory has gateways other than the replicas, and none of them has stated version 1.
-func (g *Gossip) MayBeIsolated() bool {
-	return !g.hasHeardNewSite && g.current.config.InstalledSiteCount() > wire.ReplicaCount
-}
-
 // GetLostVersion returns the version that this gateway is known to have applied, if its log lacked that at the start, or 0.
 func (g *Gossip) GetLostVersion() uint64 { return g.lostVersion }
 

@@ -66,8 +66,6 @@ type Options struct {
 	Logger   *slog.Logger
 	// ReadWallClock serves only the leader's check of an enrollment token's expiry. If it is nil, no enrollment commits.
 	ReadWallClock func() time.Time
-	// IsNewMesh means that an operator has just created Genesis, so the replicas may form their first group without a command.
-	IsNewMesh bool
 	// PrepareVersion is called on the executor with each verified version, before that is stored and applied. It may be nil.
 	PrepareVersion func(next *config.Config)
 	// OnApply is called with each new version, in any State, but not with the one loaded at start.
@@ -88,20 +86,19 @@ type Gossip struct {
 	errorLog      updateErrorLog
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
-	failedVersion   uint64                   // the newest signed version that could not be applied
-	replicaVersion  uint64                   // the last version above the active one that a replica has stated
-	stalledVersion  uint64                   // see SetDiskStalled
-	laggingPeers    map[mesh.SiteID]struct{} // see repeatFailedVersion
-	lostVersion     uint64
-	announcement    announcement
-	hasHeardNewSite bool // a site other than the replicas has stated version 1
-	pull            pullState
-	failures        pullFailures
-	served          servedUpdates
-	snapshot        snapshotCache
-	neighbors       neighborState
-	confirmation    confirmationState
-	reader          quorumReader
+	failedVersion  uint64                   // the newest signed version that could not be applied
+	replicaVersion uint64                   // the last version above the active one that a replica has stated
+	stalledVersion uint64                   // see SetDiskStalled
+	laggingPeers   map[mesh.SiteID]struct{} // see repeatFailedVersion
+	lostVersion    uint64
+	announcement   announcement
+	pull           pullState
+	failures       pullFailures
+	served         servedUpdates
+	snapshot       snapshotCache
+	neighbors      neighborState
+	confirmation   confirmationState
+	reader         quorumReader
 }
 
 // New loads the stored version. It blocks on options.Storage.

@@ -42,7 +42,6 @@ type pullFailures struct {
 // recordPeerVersion records that site holds version. The next Advance pulls it if it is newer.
 func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
 	g.served.cancelObsolete(site, version)
-	g.hasHeardNewSite = g.hasHeardNewSite || version == 1 && !g.current.config.IsReplica(site)
 	if version <= g.current.config.Version || g.upgradeError != nil {
 		return
 	}

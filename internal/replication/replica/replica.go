@@ -36,7 +36,6 @@ type Versions interface {
 	SetCertificate(certificate wire.Certificate)
 	IsSigned() bool
 	HasLostData() bool
-	MayBeIsolated() bool
 	GetLostVersion() uint64
 	ListRecentEdits() [][]byte
 	FindLaterVersion(now mesh.Time) wire.VersionEvidence
@@ -70,7 +69,7 @@ type Replica struct {
 	laterVersion     evidenceCache
 	waitingRestores  []waitingRestore
 	restore          *restoreRequest
-	foundingPermit   foundingPermit
+	mayFoundGroup    bool // an operator has stated that the mesh is new
 	hasVoidedJoin    bool // see voidJoin
 }
 
@@ -81,9 +80,6 @@ func New(options gossip.Options, versions Versions, disk *store.Monitor) *Replic
 	r := &Replica{
 		options: options, versions: versions, disk: disk, signingKey: options.Key.SigningKey(), publicKey: options.Key.Public(),
 		sites: sites, index: slices.Index(sites, options.Site),
-	}
-	if options.IsNewMesh {
-		r.foundingPermit = permitByGenesis
 	}
 	r.confirmations.startTimes = map[uint64]mesh.Time{}
 	r.signatures.byVersion = map[uint64]*signatureSet{}
@@ -147,7 +143,7 @@ func (r *Replica) Advance(now mesh.Time) {
 	r.advanceConfirmations(now)
 	r.advanceReads(now)
 	if r.member != nil {
-		r.foundingPermit = permitNone
+		r.mayFoundGroup = false
 		r.member.advance(now)
 	}
 	r.startWaitingRestores(now)

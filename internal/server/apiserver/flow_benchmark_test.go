@@ -42,6 +42,7 @@ func startProcessMesh(b *testing.B) *daemontest.Gateway {
 			}
 		})
 	}
+	gateways[0].FoundGroup()
 	daemontest.WaitUntil(b, "site-3 reaches site-1", func() bool {
 		response, _ := gateways[2].Client.Flows.OpenFlow(b.Context(), newTupleRequest(-1))
 		return response.GetFlow().GetDecision().GetReason() == "within_sla"

@@ -66,6 +66,7 @@ type testMesh struct {
 	sites          []*testSite // by ID
 	client, server *testSite
 	bulkListener   net.Listener // see connectToServer
+	isFounded      bool
 }
 
 // startMesh returns the default mesh, once the client's host reaches the server's. A test may start one mesh.
@@ -118,14 +119,23 @@ func (m *testMesh) startDaemons() {
 	for _, site := range m.sites[1:] {
 		m.startDaemon(site)
 	}
-	// A genesis file of an earlier feature level does not state that the mesh is new.
-	if first := m.sites[1]; !first.runsPreviousRelease() && m.featureLevel < config.MaxFeatureLevel {
-		waitUntil(m.tb, "the founding command", func() bool {
-			_, isSuccess := m.tryCommand(first, "replica found")
-			return isSuccess
-		})
-	}
 	m.waitForPing(m.client.host, serverIPv4)
+}
+
+// foundGroup states once, at the first replica, that the mesh is new. The previous release forms its first group unasked.
+func (m *testMesh) foundGroup(site *testSite) {
+	m.tb.Helper()
+	if site != m.sites[1] || m.isFounded {
+		return
+	}
+	m.isFounded = true
+	waitUntil(m.tb, "the founding command", func() bool {
+		if site.runsPreviousRelease() {
+			return true
+		}
+		_, isSuccess := m.tryCommand(site, "replica found")
+		return isSuccess
+	})
 }
 
 func (m *testMesh) writeGenesis(options meshOptions) *config.Config {

@@ -125,6 +125,7 @@ func (m *testMesh) startDaemon(site *testSite) {
 			m.tb.Logf("log of %s:\n%s", filepath.Base(site.directory), daemon.readOutput())
 		}
 	})
+	m.foundGroup(site)
 }
 
 // fetchMetrics returns the gateway's metrics in the Prometheus text format.
