@@ -42,3 +42,9 @@ func runCommand(tb testing.TB, directory, name string, arguments ...string) stri
 	}
 	return strings.TrimSpace(string(output))
 }
+
+// ReadPreviousFile returns a file of the previous release, by its path from the repository's root. It must follow BuildPrevious.
+func ReadPreviousFile(t *testing.T, path string) string {
+	t.Helper()
+	return runCommand(t, ".", "git", "show", previousCommit+":"+path)
+}
