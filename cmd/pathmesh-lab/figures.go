@@ -14,7 +14,10 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/suite"
 )
 
-const defaultScenarioGatewayCount = 3000
+const (
+	defaultScenarioGatewayCount = 3000
+	defaultFiguresSeedCount     = 4
+)
 
 func newFiguresCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -32,18 +35,21 @@ func newFiguresRunCommand() *cobra.Command {
 		Use:   "run RESULTS_DIR",
 		Short: "Simulate the suite and the built-in scenarios in each variant, and save the results",
 		Example: `  pathmesh-lab figures run results --shard 0/8
-  pathmesh-lab figures run results --variants default,tuned --suite-seeds 0 --scenarios herd,veltora`,
+  pathmesh-lab figures run results --variants default,tuned --suite-seeds 0 --scenarios main-job,herd`,
 		Args: cobra.ExactArgs(1),
 	}
 	options := figures.MeasureOptions{OnStart: func(path string) { command.PrintErrln("measuring", path) }}
 	options.Suite.Simulation.DataPlane, options.Suite.Simulation.TickInterval = history.DataPlaneModel, gateway.DefaultTickInterval
+	options.Suite.Simulation.HubLoad = defaultSuiteHubLoad
 	families, scenarios := suite.Plan{SeedSet: suite.ReportingSeeds}, suite.Plan{SeedSet: suite.ReportingSeeds, Builtin: true}
 	flags := command.Flags()
-	flags.StringSliceVar(&options.VariantNames, "variants", figures.ListVariantNames(), "run only the variants with these `names`")
+	flags.StringSliceVar(&options.VariantNames, "variants", figures.ListHeadlineVariantNames(),
+		"run the variants with these `names`; the others are no-rate-control and selection-only")
 	flags.StringSliceVar(&families.Families, "families", nil, "run only the suite's families with these `names`")
-	flags.IntVar(&families.SeedCount, "suite-seeds", defaultSuiteSeedCount, "the `count` of seeds for each family; 0 omits the suite")
+	flags.IntVar(&families.SeedCount, "suite-seeds", defaultFiguresSeedCount, "the `count` of seeds for each family; 0 omits the suite")
 	flags.IntVar(&families.GatewayCount, "suite-gateways", defaultSuiteGatewayCount, "the `count` of gateways in each run of the suite")
-	flags.StringSliceVar(&scenarios.Families, "scenarios", nil, "run only the built-in scenarios with these `names`")
+	flags.StringSliceVar(&scenarios.Families, "scenarios", figures.ListScenarioNames(),
+		"run the built-in scenarios with these `names`; only main-job runs in every variant")
 	flags.IntVar(&scenarios.SeedCount, "scenario-seeds", 1, "the `count` of seeds for each built-in scenario; 0 omits them")
 	flags.IntVar(&scenarios.GatewayCount, "scenario-gateways", defaultScenarioGatewayCount,
 		"the maximum `count` of gateways in a built-in scenario")

@@ -31,6 +31,11 @@ var (
 	overheadColumn = newMeanColumn("Copies (% of other data)", func(run suite.Run) float64 { return run.Redundancy.OverheadPercent })
 	controlColumn  = newMeanColumn("Branch control traffic (kbit/s)", func(run suite.Run) float64 { return run.ControlKbit })
 	goodputColumn  = newMeanColumn("Goodput (%)", func(run suite.Run) float64 { return run.GoodputPercent })
+	overloadColumn = newMeanColumn("Overload (ms)", func(run suite.Run) float64 { return run.OverloadMs })
+
+	failoverColumn = newFailoverColumn("Link failure: recovery p50 / p99 in ms (flows)",
+		func(run suite.Run) metrics.Recovery { return run.Failover.All })
+	criticalFailoverColumn = newFailoverColumn("The same, critical", func(run suite.Run) metrics.Recovery { return run.Failover.Critical })
 )
 
 func newMeanColumn(title string, getFigure func(suite.Run) float64) column {
@@ -43,10 +48,15 @@ func newMeanColumn(title string, getFigure func(suite.Run) float64) column {
 	}}
 }
 
-// formatWorstRecovery formats the recovery of critical flows in the worst event of any of runs.
-func formatWorstRecovery(runs []suite.Run) string {
-	worst := slices.MaxFunc(runs, func(a, b suite.Run) int { return cmp.Compare(a.WorstRecoveryMs.P99, b.WorstRecoveryMs.P99) })
-	return formatRecovery(worst.WorstRecoveryMs)
+// newFailoverColumn has the median and the p99 of one class in suite.Run.Failover, from the run in which that p99 is highest.
+func newFailoverColumn(title string, getRecovery func(suite.Run) metrics.Recovery) column {
+	return column{title, func(runs []suite.Run) string {
+		worst := getRecovery(slices.MaxFunc(runs, func(a, b suite.Run) int { return cmp.Compare(getRecovery(a).P99, getRecovery(b).P99) }))
+		if worst.Count == 0 {
+			return missingCell
+		}
+		return fmt.Sprintf("%s / %s (%d)", report.FormatNumber(worst.P50), report.FormatNumber(worst.P99), worst.Count)
+	}}
 }
 
 // formatRecovery adds the number of flows to the p99, because a flow that its copies keep within SLA is no sample.
@@ -73,22 +83,6 @@ func countFailedRuns(runs []suite.Run) (failedCount int) {
 		}
 	}
 	return failedCount
-}
-
-// buildComparisonTable has one row for each family of results, which must not be empty, and one column for each variant.
-func buildComparisonTable(caption, heading string, results []variantResult, formatCell cellFormatter) table {
-	comparison := table{caption: caption, columns: []string{heading}}
-	for _, result := range results {
-		comparison.columns = append(comparison.columns, result.title)
-	}
-	for _, family := range results[0].Plan.Families {
-		row := []string{formatCode(family)}
-		for _, result := range results {
-			row = append(row, formatFamily(result.Runs, family, formatCell))
-		}
-		comparison.rows = append(comparison.rows, row)
-	}
-	return comparison
 }
 
 func formatCode(text string) string { return "`" + text + "`" }

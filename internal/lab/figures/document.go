@@ -15,14 +15,12 @@ const (
 )
 
 var tableBuilders = map[string]func(*Results) table{
-	"headline":           (*Results).buildHeadlineTable,
-	"suite":              (*Results).buildSuiteTable,
-	"suite-families":     (*Results).buildFamilyTable,
-	"scenario-avoidable": (*Results).buildAvoidableTable,
-	"scenario-recovery":  (*Results).buildRecoveryTable,
-	"scenario-costs":     (*Results).buildCostTable,
-	"processes":          (*Results).buildProcessTable,
-	"packets":            (*Results).buildPacketTable,
+	"headline":       (*Results).buildHeadlineTable,
+	"suite":          (*Results).buildSuiteTable,
+	"suite-families": (*Results).buildFamilyTable,
+	"scenarios":      (*Results).buildScenarioTable,
+	"processes":      (*Results).buildProcessTable,
+	"packets":        (*Results).buildPacketTable,
 }
 
 // RenderDocument returns the Markdown document with the text between each pair of markers replaced by the table that they name.

@@ -17,6 +17,7 @@ import (
 func newRun(family string, criticalPercent float64) suite.Run {
 	run := suite.Run{RunID: suite.RunID{Family: family, Seed: 1}, ScenarioDigest: family}
 	run.FlowSeconds.Critical.AvoidablePercent = criticalPercent
+	run.FlowSeconds.All.AvoidablePercent = 3 * criticalPercent
 	return run
 }
 
@@ -63,14 +64,23 @@ func TestSuiteTableMergesShardsAndPairsRuns(t *testing.T) {
 	saveFile(t, directory, "0.json", newResult("tuned", false, newRun("a", 2), newRun("b", 8), newRun("c", 50)))
 	saveFile(t, directory, "1.json", newResult("default", false, newRun("b", 4)))
 	saveFile(t, directory, "2.json", newResult("default", false, newRun("a", 1), newFailedRun("c")))
-	assertTableContains(t, directory, "suite", "the 2 of 3 planned runs", "| Default | 2 | 2.5 | 0.005 | 1 of 3 |", "| `tuned` | 4 | 5 |")
-	assertTableContains(t, directory, "headline", "score (%) | 2 | - | 4 | - |")
+	assertTableContains(t, directory, "suite", "the 2 of 3 planned runs", "| Default | 6 | 2 | 1 of 3 |", "| `tuned` | 12 | 4 |")
+	assertTableContains(t, directory, "suite-families", "| `a` | 3 / 1 | 6 / 2 |")
+	assertTableContains(t, directory, "headline", "all flows (%) | 6 | - | 12 | - |\n| The same, critical flows | 2 | - | 4 | - |")
 }
 
 func TestScenarioTableHasNoFiguresOfFailedRuns(t *testing.T) {
 	directory := t.TempDir()
 	saveFile(t, directory, "0.json", newResult("default", true, newRun("a", 1), newFailedRun("b")))
-	assertTableContains(t, directory, "scenario-avoidable", "| `a` | 1 |\n| `b` | failed |\n| `c` | - |")
+	assertTableContains(t, directory, "scenarios", "| `a` | 3 | 1 | - |", "| `b` | failed | failed |", "| `c` | - | - |")
+}
+
+func TestHeadlineQuotesTheMeanTimeAndTheSlowestFailoverOfTheMainJob(t *testing.T) {
+	directory, fast, slow := t.TempDir(), newRun(mainScenario, 1), newRun(mainScenario, 3)
+	fast.Failover.All.Distribution = metrics.Distribution{Count: 10, P50: 60, P99: 400}
+	slow.Seed, slow.Failover.All.Distribution = 3, metrics.Distribution{Count: 20, P50: 50, P99: 500}
+	saveFile(t, directory, "0.json", newResult("default", true, fast, slow))
+	assertTableContains(t, directory, "headline", "all flows (%) | 6 | - |", "critical flows (%) | 2 | - |", "| 50 / 500 (20) | - |")
 }
 
 func TestReportTablesQuoteTheWorstEventAndTheWorstRun(t *testing.T) {
@@ -116,7 +126,7 @@ func TestMeasureSavesWhatLoadReads(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	options := MeasureOptions{
 		Suite:        suite.Options{Shard: suite.WholePlan, CoreCount: 1, OnProgress: func(suite.Run, int, int) {}},
-		Plans:        []suite.Plan{{Builtin: true, Families: []string{"demo"}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 40}},
+		Plans:        []suite.Plan{{Builtin: true, Families: []string{mainScenario}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 40}},
 		VariantNames: []string{"default", "no-redundancy"}, ResultsDirectory: t.TempDir(), OnStart: func(string) {},
 	}
 	options.Suite.Simulation.DataPlane = history.DataPlaneModel
@@ -128,6 +138,9 @@ func TestMeasureSavesWhatLoadReads(t *testing.T) {
 		t.Fatal(err)
 	}
 	enabled, disabled := results.scenarios[0].Runs[0].Redundancy, results.scenarios[1].Runs[0].Redundancy
+	if failover := results.scenarios[0].Runs[0].Failover.All; failover.Count == 0 || failover.P99 >= 3000 {
+		t.Errorf("failover %+v, expected that of a trunk, which is faster than the 3 s of a change of site", failover)
+	}
 	if enabled.SavedPacketCount == 0 || disabled.CopyGB != 0 {
 		t.Errorf("redundancy %+v by default and %+v when disabled, expected saved packets and no copies", enabled, disabled)
 	}

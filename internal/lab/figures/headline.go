@@ -5,49 +5,42 @@ import (
 	"fmt"
 	"slices"
 
-	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/suite"
 )
 
-// headlineFigures are the README's figures from the built-in scenarios.
-var headlineFigures = []struct {
-	scenario string
-	column
-}{
-	{"uplink-failure", column{"Dead uplink: avoidable critical time (%)", criticalColumn.formatCell}},
-	{"uplink-failure", column{"Dead uplink, worst event: critical recovery p99 in ms (flows affected)", formatWorstRecovery}},
-	{"trunk-failure", column{"Dead trunk: avoidable critical time (%)", criticalColumn.formatCell}},
-	{"herd", column{"Busiest trunk degraded: avoidable time of all flows (%)", allFlowsColumn.formatCell}},
-	{"veltora", column{"No fault: copies (% of other data)", overheadColumn.formatCell}},
-	{"veltora", column{"No fault: control traffic of a branch (kbit/s)", controlColumn.formatCell}},
+// headlineFigures are the README's figures from mainScenario.
+var headlineFigures = []column{
+	{"Main job: avoidable time, all flows (%)", allFlowsColumn.formatCell},
+	{"Main job: avoidable time, critical flows (%)", criticalColumn.formatCell},
+	{"Its busiest trunk fails: recovery of all flows, p50 / p99 in ms (flows affected)", failoverColumn.formatCell},
+	{"The same, critical flows", criticalFailoverColumn.formatCell},
+	{"Main job: copies (% of other data)", overheadColumn.formatCell},
+	{"Main job: control traffic of a branch (kbit/s)", controlColumn.formatCell},
 }
-
-// headlineVariants omits the variants without rate control, to keep the table narrow.
-var headlineVariants = slices.DeleteFunc(slices.Clone(variants), func(next variant) bool {
-	return next.disabledFeatures.Contains(history.FeatureRateControl)
-})
 
 func (r *Results) buildHeadlineTable() table {
 	headline := table{caption: fmt.Sprintf("Simulated with version `%s`, unless a row says otherwise.", r.version), columns: []string{""}}
 	for _, next := range headlineVariants {
 		headline.columns = append(headline.columns, next.title)
 	}
-	paired := r.pairSuiteRuns()
-	if len(paired) > 0 {
-		label := fmt.Sprintf("Suite, %d networks of %d gateways: avoidable critical time, score (%%)",
-			len(paired[0].Runs), paired[0].Plan.GatewayCount)
-		headline.addVariantRow(label, formatVariants(paired, func(runs []suite.Run) string {
-			return report.FormatNumber(suite.ComputeScores(runs).Critical)
-		}))
-	}
 	if len(r.scenarios) > 0 {
-		headline.caption += fmt.Sprintf(" Single scenarios have up to %d gateways.", r.scenarios[0].Plan.GatewayCount)
+		plan := r.scenarios[0].Plan
+		headline.caption += fmt.Sprintf(" The main job has %d gateways; seeds: %d.", plan.GatewayCount, plan.SeedCount)
 		for _, figure := range headlineFigures {
 			headline.addVariantRow(figure.title, formatVariants(r.scenarios, func(runs []suite.Run) string {
-				return formatFamily(runs, figure.scenario, figure.formatCell)
+				return formatFamily(runs, mainScenario, figure.formatCell)
 			}))
 		}
+	}
+	if paired := r.pairSuiteRuns(); len(paired) > 0 {
+		label := fmt.Sprintf("Suite, %d networks of %d gateways: avoidable time, all flows (%%)", len(paired[0].Runs), paired[0].Plan.GatewayCount)
+		headline.addVariantRow(label, formatVariants(paired, func(runs []suite.Run) string {
+			return report.FormatNumber(suite.ComputeScores(runs).All)
+		}))
+		headline.addVariantRow("The same, critical flows", formatVariants(paired, func(runs []suite.Run) string {
+			return report.FormatNumber(suite.ComputeScores(runs).Critical)
+		}))
 	}
 	headline.addReportRow("Real processes", "avoidable critical time (%)", r.listReports(false), getCriticalPercent)
 	headline.addReportRow("Real packets", "critical packets lost (%)", r.listReports(true), getCriticalLoss)

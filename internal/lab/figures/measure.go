@@ -23,6 +23,7 @@ type MeasureOptions struct {
 }
 
 // Measure simulates each plan with each variant, and saves one file for each combination.
+// Of the built-in scenarios, the variants other than the default run only the main job.
 // A run that fails or violates a promise is saved as such, and returned as an error after all runs.
 func Measure(ctx context.Context, options MeasureOptions) error {
 	if err := options.validate(); err != nil {
@@ -37,6 +38,12 @@ func Measure(ctx context.Context, options MeasureOptions) error {
 			continue
 		}
 		for _, plan := range options.Plans {
+			if plan.Builtin && next.name != defaultVariantName {
+				if !slices.Contains(plan.Families, mainScenario) {
+					continue
+				}
+				plan.Families = []string{mainScenario}
+			}
 			result, err := options.measurePlan(ctx, plan, next)
 			if err != nil {
 				return err
@@ -51,8 +58,8 @@ func Measure(ctx context.Context, options MeasureOptions) error {
 
 func (o *MeasureOptions) validate() error {
 	for _, name := range o.VariantNames {
-		if !slices.Contains(ListVariantNames(), name) {
-			return fmt.Errorf("unknown variant %q, expected one of %q", name, ListVariantNames())
+		if !slices.Contains(listNames(variants), name) {
+			return fmt.Errorf("unknown variant %q, expected one of %q", name, listNames(variants))
 		}
 	}
 	for _, plan := range o.Plans {

@@ -3,70 +3,43 @@ package figures
 import (
 	"fmt"
 
-	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/suite"
 )
 
-var costColumns = []column{
-	allFlowsColumn, goodputColumn,
-	newMeanColumn("`cost_ratio`", func(run suite.Run) float64 { return run.CostRatio }),
-	overheadColumn,
-	newMeanColumn("Packets saved", func(run suite.Run) float64 { return float64(run.Redundancy.SavedPacketCount) }),
+// mainScenario is the built-in scenario in which the variants are compared. The others run only with the default settings.
+const mainScenario = "main-job"
+
+// ListScenarioNames returns the built-in scenarios that the documentation publishes.
+func ListScenarioNames() []string {
+	return []string{
+		mainScenario, "main-job-busy", "veltora", "noisy-lines", "uplink-failure", "lossy-uplink", "carrier-outage", "cellular-rush",
+		"herd", "excess-demand", "datacenter-restart", "futile-search",
+	}
+}
+
+var scenarioColumns = []column{
+	allFlowsColumn, criticalColumn, failoverColumn, overloadColumn, goodputColumn, overheadColumn,
 	newMeanColumn("Metered probes and copies (GB/month)", func(run suite.Run) float64 { return run.Redundancy.MeteredGBPerMonth }),
-	{"Still metered after a repair", formatMeteredUse},
 	controlColumn,
 }
 
-// formatMeteredUse formats the worst repair of any of runs.
-func formatMeteredUse(runs []suite.Run) string {
-	cell, maxPercent := missingCell, 0.0
-	for _, run := range runs {
-		for _, use := range run.MeteredUses {
-			if use.RemainingPercent >= maxPercent {
-				maxPercent = use.RemainingPercent
-				cell = fmt.Sprintf("%s%% of %d after %.0f s",
-					report.FormatNumber(maxPercent), use.AtRepair.Flows+use.AtRepair.Copies, use.ObservedSeconds)
-			}
-		}
-	}
-	return cell
-}
-
-func (r *Results) describeScenarios() string {
-	plan := r.scenarios[0].Plan
-	return fmt.Sprintf("Simulated, version `%s`, up to %d gateways, %s seeds for each scenario: %d.",
-		r.version, plan.GatewayCount, plan.SeedSet, plan.SeedCount)
-}
-
-func (r *Results) buildScenarioTable(figure string, formatCell cellFormatter) table {
-	if len(r.scenarios) == 0 {
-		return table{}
-	}
-	return buildComparisonTable(figure+" "+r.describeScenarios(), "Scenario", r.scenarios, formatCell)
-}
-
-func (r *Results) buildAvoidableTable() table {
-	return r.buildScenarioTable("Avoidable critical time (%).", criticalColumn.formatCell)
-}
-
-func (r *Results) buildRecoveryTable() table {
-	return r.buildScenarioTable("Recovery of critical flows in the worst event: p99 in ms (flows that left their SLA).", formatWorstRecovery)
-}
-
-func (r *Results) buildCostTable() table {
+func (r *Results) buildScenarioTable() table {
 	if len(r.scenarios) == 0 || r.scenarios[0].name != defaultVariantName {
 		return table{}
 	}
-	costs := table{caption: "Default settings. " + r.describeScenarios(), columns: []string{"Scenario"}}
-	for _, next := range costColumns {
-		costs.columns = append(costs.columns, next.title)
+	plan := r.scenarios[0].Plan
+	scenarios := table{columns: []string{"Scenario"}, caption: fmt.Sprintf(
+		"Default settings. Simulated, version `%s`, up to %d gateways, %s seeds for each scenario: %d.",
+		r.version, plan.GatewayCount, plan.SeedSet, plan.SeedCount)}
+	for _, next := range scenarioColumns {
+		scenarios.columns = append(scenarios.columns, next.title)
 	}
-	for _, name := range r.scenarios[0].Plan.Families {
+	for _, name := range plan.Families {
 		row := []string{formatCode(name)}
-		for _, next := range costColumns {
+		for _, next := range scenarioColumns {
 			row = append(row, formatFamily(r.scenarios[0].Runs, name, next.formatCell))
 		}
-		costs.rows = append(costs.rows, row)
+		scenarios.rows = append(scenarios.rows, row)
 	}
-	return costs
+	return scenarios
 }

@@ -45,7 +45,7 @@ func (r *Results) describeSuite(paired variantResult) string {
 }
 
 func (r *Results) buildSuiteTable() table {
-	summary := table{columns: []string{"Variant", "Score, critical (%)", "Mean, critical (%)", "Score, all (%)", "Failed runs"}}
+	summary := table{columns: []string{"Variant", "Score, all (%)", "Score, critical (%)", "Failed runs"}}
 	for _, next := range suiteColumns {
 		summary.columns = append(summary.columns, next.title)
 	}
@@ -53,7 +53,7 @@ func (r *Results) buildSuiteTable() table {
 		scores := suite.ComputeScores(result.Runs)
 		allRuns := r.suite[index].Runs
 		row := []string{
-			result.title, report.FormatNumber(scores.Critical), report.FormatNumber(scores.CriticalMean), report.FormatNumber(scores.All),
+			result.title, report.FormatNumber(scores.All), report.FormatNumber(scores.Critical),
 			fmt.Sprintf("%d of %d", countFailedRuns(allRuns), len(allRuns)),
 		}
 		for _, next := range suiteColumns {
@@ -69,5 +69,18 @@ func (r *Results) buildFamilyTable() table {
 	if len(results) == 0 {
 		return table{}
 	}
-	return buildComparisonTable("Avoidable critical time (%). "+r.describeSuite(results[0]), "Family", results, criticalColumn.formatCell)
+	families := table{caption: "Avoidable time (%), all flows / critical flows. " + r.describeSuite(results[0]), columns: []string{"Family"}}
+	for _, result := range results {
+		families.columns = append(families.columns, result.title)
+	}
+	for _, family := range results[0].Plan.Families {
+		row := []string{formatCode(family)}
+		for _, result := range results {
+			row = append(row, formatFamily(result.Runs, family, func(runs []suite.Run) string {
+				return allFlowsColumn.formatCell(runs) + " / " + criticalColumn.formatCell(runs)
+			}))
+		}
+		families.rows = append(families.rows, row)
+	}
+	return families
 }

@@ -31,10 +31,17 @@ var variants = []variant{
 	{name: "conventional", title: "`conventional`", strategy: selector.StrategyConventional},
 }
 
-// ListVariantNames returns the names of all variants, in the tables' order.
-func ListVariantNames() []string {
-	names := make([]string, len(variants))
-	for index, next := range variants {
+// headlineVariants omits the variants without rate control, to keep the tables narrow.
+var headlineVariants = slices.DeleteFunc(slices.Clone(variants), func(next variant) bool {
+	return next.disabledFeatures.Contains(history.FeatureRateControl)
+})
+
+// ListHeadlineVariantNames returns the names of the variants that the documentation publishes, in the tables' order.
+func ListHeadlineVariantNames() []string { return listNames(headlineVariants) }
+
+func listNames(listed []variant) []string {
+	names := make([]string, len(listed))
+	for index, next := range listed {
 		names[index] = next.name
 	}
 	return names
@@ -49,7 +56,7 @@ func findVariant(strategy, disabledFeatures string) (variant, error) {
 	})
 	if index < 0 {
 		return variant{}, fmt.Errorf("strategy %q with disabled features %q is none of the variants %q",
-			strategy, disabledFeatures, ListVariantNames())
+			strategy, disabledFeatures, listNames(variants))
 	}
 	return variants[index], nil
 }

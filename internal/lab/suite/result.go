@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/jsonfile"
 	"pathmesh.example/pathmesh/internal/lab/metrics"
 	"pathmesh.example/pathmesh/internal/lab/report"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
 // formatVersion identifies the layout of a saved Result.
@@ -73,9 +74,13 @@ type Run struct {
 
 	ElasticGoodputRatio *float64 `json:"elastic_goodput_ratio,omitempty"`
 
-	WorstRecoveryMs metrics.Recovery     `json:"worst_recovery_ms,omitzero"` // see metrics.Metrics.FindWorstRecovery
-	Redundancy      metrics.Redundancy   `json:"redundancy,omitzero"`
-	MeteredUses     []metrics.MeteredUse `json:"metered_uses,omitempty"` // of the events that have one
+	WorstRecoveryMs metrics.Recovery `json:"worst_recovery_ms,omitzero"` // see metrics.Metrics.FindWorstRecovery
+	// Failover is the recovery from the link failure that affected the most flows.
+	Failover   metrics.ByPriority[metrics.Recovery] `json:"failover_ms,omitzero"`
+	OverloadMs float64                              `json:"overload_ms,omitempty"` // the longest of any event
+
+	Redundancy  metrics.Redundancy   `json:"redundancy,omitzero"`
+	MeteredUses []metrics.MeteredUse `json:"metered_uses,omitempty"` // of the events that have one
 }
 
 func (r *Run) copyFigures(figures *report.Report) {
@@ -96,6 +101,10 @@ func (r *Run) copyFigures(figures *report.Report) {
 	r.ElasticGoodputRatio = figures.ElasticGoodputRatio
 	r.WorstRecoveryMs, r.Redundancy = figures.FindWorstRecovery(), figures.Redundancy
 	for _, event := range figures.Events {
+		if event.Action == scenario.ActionFail && event.RecoveryMs.All.Count > r.Failover.All.Count {
+			r.Failover = event.RecoveryMs
+		}
+		r.OverloadMs = max(r.OverloadMs, event.OverloadMs)
 		if event.MeteredUse != (metrics.MeteredUse{}) {
 			r.MeteredUses = append(r.MeteredUses, event.MeteredUse)
 		}

@@ -70,7 +70,6 @@ func (r *Result) listMeasuredRuns() []*Run {
 // Scores reduces the avoidable time of a set of runs, in percent, over their families.
 type Scores struct {
 	Critical, All float64 // the geometric means
-	CriticalMean  float64 // the arithmetic mean
 }
 
 // ComputeScores returns the scores of runs, which must be sorted by family, have figures and not be empty.
@@ -84,9 +83,8 @@ func ComputeScores(runs []Run) Scores {
 		group.runs = append(group.runs, &runs[index])
 	}
 	return Scores{
-		Critical:     estimateFigure(families, getCriticalPercent, computeScore).value,
-		All:          estimateFigure(families, getAllPercent, computeScore).value,
-		CriticalMean: estimateFigure(families, getCriticalPercent, computeArithmeticMean).value,
+		Critical: estimateFigure(families, getCriticalPercent, computeScore).value,
+		All:      estimateFigure(families, getAllPercent, computeScore).value,
 	}
 }
 
