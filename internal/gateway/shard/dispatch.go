@@ -66,7 +66,7 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 		if d.issuesGrants {
 			d.grants.HandleRequest(now, arrivalTime, path, message)
 		}
-	case messageType == wire.MessageCongestionReport:
+	case messageType == wire.MessageCongestionReport, messageType == wire.MessageHeadroomReport:
 		d.rates.HandleMessage(now, path, message)
 	case messageType == wire.MessageLegQuery:
 		if now.Sub(arrivalTime) < d.set.options.TickInterval+backlogThreshold { // Its sender repeats an older one.

@@ -59,6 +59,7 @@ type Set struct {
 	gate          gate
 	utilizations  [mesh.MaxUplinks]atomic.Uint64 // the bits of the share of each uplink's capacity that its flows take
 	ramp          *grant.Ramp
+	siteLoad      *ratecontrol.SiteLoad
 
 	clock        tickClock // unused if the shard is inline
 	locks        lockState
@@ -87,7 +88,7 @@ func NewSet(now mesh.Time, options Options) (*Set, error) {
 	if s.isInline {
 		threads = []Thread{{Sender: options.Sender}}
 	}
-	s.ramp = grant.NewRamp(len(threads))
+	s.ramp, s.siteLoad = grant.NewRamp(len(threads)), ratecontrol.NewSiteLoad(len(threads))
 	var probes []*probe.Shard
 	for index, thread := range threads {
 		source := options.Random

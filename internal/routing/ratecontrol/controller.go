@@ -4,7 +4,7 @@
 // and reports any excess to the sender (detector.go). The sender lowers the limit of each priority whose delay target the
 // report exceeds, and raises it otherwise (limit.go). A lower priority has a lower target, so it yields first, and small
 // classes are spared (spare.go). Paths that cross one risk group share their evidence in each direction (group.go).
-// No gateway knows a link's capacity or its other users.
+// No gateway knows a link's capacity or its other users, but one that sees the load fall lets the limits rise at once (headroom.go).
 //
 // The state here may be of any age, so path selection must not read it (P4).
 // The package does no I/O and is not safe for concurrent use.
@@ -45,6 +45,9 @@ type Options struct {
 	Config *config.Config
 	Flows  FlowTable
 	Sender Sender
+	// SiteLoad is shared by the controllers of all shards, of which this has ShardIndex. It may be nil if there is only one.
+	SiteLoad   *SiteLoad
+	ShardIndex int
 	// HasLineFault reports whether a local uplink loses packets although its load is far below its capacity.
 	HasLineFault func(now mesh.Time, uplink mesh.UplinkIndex) bool
 	// OnSaturation is called for each report of a queue that the gateway sends or receives, for each of a known policer that it sends,
@@ -66,6 +69,7 @@ type Controller struct {
 
 	// The classes that met congestion in the latest step, by local uplink.
 	inboundLoads, outboundLoads [mesh.MaxUplinks]classLoads
+	headrooms                   byLocalLink[headroomMeter]
 
 	changedPaths []*pathState // those with a flow event since the latest step
 	// congestionTime is when any path last had an episode, a report or a limit, and scanTime when a step last visited every path.
@@ -87,6 +91,7 @@ type pathState struct {
 	detector detector
 	limiter  limiter
 	sent     usage
+	headroom pathHeadroom
 }
 
 // setLoad tells the detector of a transfer that begins, whose packets may fill a buffer before their rate has shown a surge.
@@ -171,13 +176,25 @@ func (c *Controller) HandleProbe(arrivalTime mesh.Time, path mesh.Path, message 
 
 // HandleMessage processes a message of wire.ProtocolRate. It ignores a malformed one, and one about a path without flows.
 func (c *Controller) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
-	report, err := wire.ParseCongestionReport(message)
 	state := c.pathsByKey.Get(path)
-	if err != nil || wire.MessageType(message[0]) != wire.MessageCongestionReport || state == nil || c.dataPlane == nil {
+	if len(message) == 0 || state == nil || c.dataPlane == nil {
 		return
 	}
+	switch wire.MessageType(message[0]) {
+	case wire.MessageCongestionReport:
+		if report, err := wire.ParseCongestionReport(message); err == nil {
+			c.handleCongestionReport(now, state, report)
+		}
+	case wire.MessageHeadroomReport:
+		if report, err := wire.ParseHeadroomReport(message); err == nil {
+			state.headroom.reportedShare, state.headroom.reportTime = report.Share, now
+		}
+	}
+}
+
+func (c *Controller) handleCongestionReport(now mesh.Time, state *pathState, report wire.CongestionReport) {
 	c.congestionTime = now
-	switch report = c.dismissLineFault(now, path, report); {
+	switch report = c.dismissLineFault(now, state.path, report); {
 	case report.EndsLimits:
 		c.resetLimits(state)
 		state.limiter.verdictTime = now
@@ -186,7 +203,7 @@ func (c *Controller) HandleMessage(now mesh.Time, path mesh.Path, message []byte
 		state.limiter.verdictTime = now
 	default:
 		state.limiter.addReport(now, report)
-		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget)
+		c.announceSaturation(now, state.path, report.QueueDelay > lowestDelayTarget)
 	}
 }
 
@@ -247,8 +264,10 @@ func (c *Controller) Tick(now mesh.Time) {
 	for _, group := range c.groups {
 		group.summarizeMembers(now)
 	}
+	c.measureHeadroom(now)
 	for _, state := range c.paths {
 		c.adjustLimits(now, elapsedTime, state)
+		c.reportHeadroom(now, state)
 	}
 }
 
@@ -265,8 +284,10 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 	if !isComplete {
 		return
 	}
+	state.headroom.arrivalRate, state.headroom.isArrivalCongested = (period.packetCount-period.lostCount)/period.duration.Seconds(), false
 	group := state.poolLoss(&period)
 	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors.Get(path), group); isDue && state.load.HasNonCriticalFlows {
+		state.headroom.isArrivalCongested = report.Loss > 0 || report.QueueDelay > lowestDelayTarget
 		report.YieldRanks = c.rankClasses(&c.inboundLoads, state)
 		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
 		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)
@@ -322,6 +343,9 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 	load := &demand
 	if len(state.groups) > 0 {
 		load = &state.groups[len(state.groups)-1].outboundLoad
+	}
+	if congestion == (signal{}) {
+		limiter.useHeadroom(elapsedTime, c.findOutboundHeadroom(now, state), &demand)
 	}
 	if limiter.adjustLimits(now, elapsedTime, congestion, &demand, load, c.rankClasses(&c.outboundLoads, state)) {
 		c.dataPlane.SetRateLimits(state.path, limiter.published)

@@ -54,11 +54,11 @@ const (
 	floorShare         = 0.02
 	minFloor, maxFloor = float64(4 * units.Kbit), float64(128 * units.Kbit)
 
-	// A limit stops rising at headroomFactor times the demand and at minIdleRate. It ends releaseDelay after the last
+	// A limit stops rising at unusedLimitFactor times the demand and at minIdleRate. It ends releaseDelay after the last
 	// congestion. Until then, the next transfer starts near the link's rate, and does not fill the buffer to find it.
-	headroomFactor = 2
-	minIdleRate    = float64(units.Mbit)
-	releaseDelay   = 30 * time.Second
+	unusedLimitFactor = 2
+	minIdleRate       = float64(units.Mbit)
+	releaseDelay      = 30 * time.Second
 )
 
 // signal is the congestion of an outbound direction. The zero value is none.
@@ -162,7 +162,7 @@ func (c *classLimit) raise(now mesh.Time, elapsedTime time.Duration, weight, dem
 	switch {
 	case c.rate == 0:
 		return
-	case c.estimate < max(headroomFactor*demand, minIdleRate):
+	case c.estimate < max(unusedLimitFactor*demand, minIdleRate):
 		age := now.Sub(c.riseTime)
 		doublingCount := max(min(age, 0), age-c.slowRiseDuration).Seconds() / riseDoublingTime.Seconds()
 		c.estimate += (c.estimate + riseOffset) * min(minRiseRate/weight*math.Exp2(doublingCount), maxRiseRate) * elapsedTime.Seconds()

@@ -83,7 +83,7 @@ func (l *limiter) undoExperiment(now mesh.Time, id uint8) {
 
 func (l *limiter) hasLimits() bool { return l.published != mesh.RateLimits{} }
 
-// isThrottling reports whether a priority sends at about its limit. An unused limit is headroomFactor times the demand.
+// isThrottling reports whether a priority sends at about its limit. An unused limit is unusedLimitFactor times the demand.
 func (l *limiter) isThrottling(demand *priorityRates) bool {
 	for priority, limit := range l.published {
 		if limit != 0 && demand[priority] >= limit*3/4 {
