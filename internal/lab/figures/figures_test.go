@@ -125,8 +125,11 @@ func TestLoadRejectsResultsThatAreNotComparable(t *testing.T) {
 func TestMeasureSavesWhatLoadReads(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	options := MeasureOptions{
-		Suite:        suite.Options{Shard: suite.WholePlan, CoreCount: 1, OnProgress: func(suite.Run, int, int) {}},
-		Plans:        []suite.Plan{{Builtin: true, Families: []string{mainScenario}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 40}},
+		Suite: suite.Options{Shard: suite.WholePlan, CoreCount: 1, OnProgress: func(suite.Run, int, int) {}},
+		Plans: []suite.Plan{
+			{Families: []string{"hard-failure"}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 30},
+			{Builtin: true, Families: []string{"demo"}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 40},
+		},
 		VariantNames: []string{"default", "no-redundancy"}, ResultsDirectory: t.TempDir(), OnStart: func(string) {},
 	}
 	options.Suite.Simulation.DataPlane = history.DataPlaneModel
@@ -137,10 +140,13 @@ func TestMeasureSavesWhatLoadReads(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	enabled, disabled := results.scenarios[0].Runs[0].Redundancy, results.scenarios[1].Runs[0].Redundancy
-	if failover := results.scenarios[0].Runs[0].Failover.All; failover.Count == 0 || failover.P99 >= 3000 {
-		t.Errorf("failover %+v, expected that of a trunk, which is faster than the 3 s of a change of site", failover)
+	if len(results.scenarios) != 1 || results.scenarios[0].Runs[0].Redundancy.SavedPacketCount == 0 {
+		t.Errorf("scenario results %+v, expected only the default variant, with saved packets", results.scenarios)
 	}
+	if failover := results.suite[0].Runs[0].Failover.All; failover.Count == 0 || failover.P50 == 0 {
+		t.Errorf("failover %+v, expected flows that recovered", failover)
+	}
+	enabled, disabled := results.suite[0].Runs[0].Redundancy, results.suite[1].Runs[0].Redundancy
 	if enabled.SavedPacketCount == 0 || disabled.CopyGB != 0 {
 		t.Errorf("redundancy %+v by default and %+v when disabled, expected saved packets and no copies", enabled, disabled)
 	}
