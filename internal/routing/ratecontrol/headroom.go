@@ -36,7 +36,7 @@ const (
 
 // linkLoad is what one direction of a link delivers: packets per second inbound, and bit/s outbound.
 type linkLoad struct {
-	rate          float64
+	rate float64
 	// The part of rate, and the number of paths, that show congestion.
 	congestedRate  float64
 	congestedCount int
