@@ -39,7 +39,7 @@ func (s *Steering) awaitsAlternative(
 		if s.prober.ProbingDuration(now, wait.startTime) < alternativeTimeout && !s.hasFallenSilent(now, site, target) {
 			need, mustWait = selector.SearchBlocked, true
 		}
-		s.searchPaths(now, site, request.Policy, need)
+		s.searcher.searchPaths(now, site, request.Policy, need)
 	}
 	return mustWait && request.WaitTime < placementTimeout-time.Second // Its own path may need another round trip.
 }

@@ -42,7 +42,7 @@ func (s *Steering) moveGroup(now mesh.Time, plan *selector.Plan, group *flow.Gro
 	case plan.Reason == mesh.ReasonPending || plan.Share == 0:
 		return false
 	case plan.IsTentative || plan.IsUrgent:
-	case plan.MovesFastestFlow && s.isOtherGroupLeaving(group): // The path may no longer be full afterwards.
+	case plan.MovesFastestFlow && s.pendingMoves.isOtherGroupLeaving(group): // The path may no longer be full afterwards.
 		return false
 	case plan.MovesFastestFlow && s.splitFastestFlow(now, group):
 		return false

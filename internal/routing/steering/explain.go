@@ -33,7 +33,7 @@ type Candidate struct {
 // DescribePath returns the status of the path of monitor. Its loss is the plain share of lost packets, however few,
 // but at least what its risk groups prove. The higher of that share and a group's mean would be biased upwards.
 func (s *Steering) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
-	state := s.describeMonitor(now, monitor)
+	state := describeMonitor(now, s.prober, monitor)
 	status := PathStatus{
 		Path: monitor.Path, State: monitor.GetReportedState(now), IsDrained: state.IsDrained, Metrics: state.Estimate.Mean,
 		SampleCount: state.Estimate.SampleCount, MeasurementAge: now.Sub(state.Estimate.OldestTime),

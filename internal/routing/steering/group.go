@@ -24,7 +24,7 @@ func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group,
 		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
 		IsDwelling: group.IsDwelling(now),
 	}
-	if move := s.findPendingMove(group); move != nil {
+	if move := s.pendingMoves.find(group); move != nil {
 		described.PendingMove, described.IsMoveTentative, described.PendingEffectTime = move.Decision.Decision, move.isTentative, move.effectTime
 	}
 	return described
@@ -65,12 +65,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	if peer := s.prober.FindPeer(site); peer != nil {
 		described.Site = selector.Site{ReturnTime: peer.ReachableTime(), LastRoundTripTime: peer.LastRoundTripTime()}
 	}
-	if current := s.searches[newSearchKey(site, described.Policy)]; current != nil {
-		described.Site.LegTime = current.legTime
-		if current.legTime != 0 && len(current.failedRegions) == 0 { // A relay that fell silent may have delivered until the next round.
-			described.Site.LegTime = min(now, current.legTime.Add(maxBlockedRoundInterval))
-		}
-	}
+	described.Site.LegTime = s.searcher.findLegTime(now, site, described.Policy)
 	if now.Sub(described.Site.LastRoundTripTime) >= mesh.MaxMeasurementAge {
 		described.Site.DefaultPath, _ = s.findDefaultTunnel([]mesh.SiteID{site}, described.Policy)
 		described.Site.SilenceTime = s.silentSites[site]

@@ -105,7 +105,7 @@ func (s *Steering) requestGroupMeasurements(now mesh.Time, plan *selector.Plan, 
 		request.sites = s.listSearchedSites(plan, u, group)
 	}
 	if plan.Search >= selector.SearchBlocked {
-		s.restartSearch(u.path.Site, group.Policy, u.timers.SearchTime)
+		s.searcher.restartSearch(u.path.Site, group.Policy, u.timers.SearchTime)
 		u.needsUnreportedLegs = u.needsUnreportedLegs || plan.Search == selector.SearchUnreported
 		if u.needsUnreportedLegs {
 			plan.Search = selector.SearchUnreported
@@ -146,7 +146,7 @@ func (s *Steering) requestMeasurements(now mesh.Time, request *measurementReques
 	if plan.Search != selector.SearchNone {
 		for _, site := range request.sites {
 			if s.maySearch(now, request, site) {
-				s.searchPaths(now, site, request.flowPolicy, request.getNeed())
+				s.searcher.searchPaths(now, site, request.flowPolicy, request.getNeed())
 				request.hasSearched = true
 			}
 		}

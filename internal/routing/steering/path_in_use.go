@@ -153,7 +153,7 @@ func (s *Steering) summarizeGroups(u *pathInUse) {
 	u.everyTickGroups = slices.Delete(u.everyTickGroups, 0, len(u.everyTickGroups))
 	for _, group := range u.groups {
 		if group.Second.Exists() || group.Policy.Redundancy != policy.RedundancyNone && group.MayHaveSecondPath() ||
-			s.findPendingMove(group) != nil || s.hasLostSite(group) {
+			s.pendingMoves.find(group) != nil || s.hasLostSite(group) {
 			u.everyTickGroups = append(u.everyTickGroups, group)
 		}
 	}

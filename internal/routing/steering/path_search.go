@@ -1,12 +1,15 @@
 package steering
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -34,6 +37,17 @@ const (
 	// maxExhaustivePairCount bounds the sites times the relays of a mesh in which every site may ask every relay at once.
 	maxExhaustivePairCount = 2000
 )
+
+// pathSearcher finds the metered and relayed paths that nothing measures otherwise. It only starts tests, and knows no flow:
+// a path that answers gets a monitor in the prober, where the next plan sees it.
+type pathSearcher struct {
+	config   *config.Config
+	random   *rand.Rand
+	prober   *probe.Prober
+	sender   pathgroup.Sender
+	planner  *selector.Planner
+	searches map[searchKey]*pathSearch
+}
 
 // searchKey identifies the policies that share a search, because they permit the same paths.
 type searchKey struct {
@@ -99,7 +113,7 @@ func newSearchKey(site mesh.SiteID, flowPolicy *policy.Policy) searchKey {
 }
 
 // searchPaths measures the metered tunnels to site and asks relays for their legs, in rounds that become rarer while the need lasts.
-func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, need selector.Search) {
+func (s *pathSearcher) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, need selector.Search) {
 	key, isBlocked := newSearchKey(site, flowPolicy), need >= selector.SearchBlocked
 	current := s.searches[key]
 	if !isBlocked && s.prober.FindPeer(site).DependsOnCongestedCellular(now) {
@@ -146,19 +160,31 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 }
 
 // isStillBlocked reports whether a flow without a path has just needed current. It does so in every tick.
-func (s *Steering) isStillBlocked(now mesh.Time, current *pathSearch) bool {
+func (s *pathSearcher) isStillBlocked(now mesh.Time, current *pathSearch) bool {
 	return now.Sub(current.blockedTime) <= 4*s.prober.TickInterval()
 }
 
+// findLegTime returns selector.Site.LegTime for the flows of flowPolicy to site.
+func (s *pathSearcher) findLegTime(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy) mesh.Time {
+	current := s.searches[newSearchKey(site, flowPolicy)]
+	switch {
+	case current == nil:
+		return 0
+	case current.legTime != 0 && len(current.failedRegions) == 0: // A relay that fell silent may have delivered until the next round.
+		return min(now, current.legTime.Add(maxBlockedRoundInterval))
+	}
+	return current.legTime
+}
+
 // restartSearch discards a search that began before changeTime, when the paths to site changed.
-func (s *Steering) restartSearch(site mesh.SiteID, flowPolicy *policy.Policy, changeTime mesh.Time) {
+func (s *pathSearcher) restartSearch(site mesh.SiteID, flowPolicy *policy.Policy, changeTime mesh.Time) {
 	key := newSearchKey(site, flowPolicy)
 	if current := s.searches[key]; current != nil && current.startTime < changeTime {
 		delete(s.searches, key)
 	}
 }
 
-func (s *Steering) expireSearches(now mesh.Time) {
+func (s *pathSearcher) expireSearches(now mesh.Time) {
 	for key, current := range s.searches {
 		if now.Sub(current.lastNeedTime) > searchIdleTimeout {
 			delete(s.searches, key)
@@ -166,7 +192,7 @@ func (s *Steering) expireSearches(now mesh.Time) {
 	}
 }
 
-func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch) {
+func (s *pathSearcher) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch) {
 	for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
 		if describeUnmeasured(path, attributes).IsPermittedBy(current.flowPolicy) && !s.crossesLossyUplink(now, path, current) {
 			s.testUnlessReady(now, path, current.getMinRoundTripTime())
@@ -207,14 +233,14 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch
 }
 
 // crossesLossyUplink reports whether the loss that other paths have shown of an uplink of tunnel makes it useless to current.
-func (s *Steering) crossesLossyUplink(now mesh.Time, tunnel mesh.Path, current *pathSearch) bool {
+func (s *pathSearcher) crossesLossyUplink(now mesh.Time, tunnel mesh.Path, current *pathSearch) bool {
 	estimate := s.prober.MonitorPath(tunnel).Estimate(now)
 	return estimate.LossScope.IsUplink() && !current.isUseful(now, &policy.Metrics{LossPercent: estimate.Lower.LossPercent})
 }
 
 // isMeteredLegUrgent reports whether a search for site must not wait for the unmetered tunnels to relay, because none can answer.
 // That holds only for the home relays of site, because sites fall back to a cellular trunk together.
-func (s *Steering) isMeteredLegUrgent(site, relay mesh.SiteID) bool {
+func (s *pathSearcher) isMeteredLegUrgent(site, relay mesh.SiteID) bool {
 	return s.prober.HasOnlyMeteredUplinks() && slices.Contains(s.config.HomeRelays(site), relay)
 }
 
@@ -227,7 +253,7 @@ func (s *pathSearch) getMinRoundTripTime() mesh.Time {
 }
 
 // testTunnels calls testUnlessReady for the permitted tunnels to site.
-func (s *Steering) testTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, includesMetered bool, minTime mesh.Time) {
+func (s *pathSearcher) testTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, includesMetered bool, minTime mesh.Time) {
 	for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
 		if describeUnmeasured(path, attributes).IsPermittedBy(flowPolicy) && (includesMetered || attributes.MeteredCount == 0) {
 			s.testUnlessReady(now, path, minTime)
@@ -235,16 +261,28 @@ func (s *Steering) testTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	}
 }
 
+// findFirstLiveRank returns the lowest default rank of a live, permitted tunnel to site
+// with a round trip since minTime, or selector.NoDefaultRank.
+func (s *pathSearcher) findFirstLiveRank(site mesh.SiteID, flowPolicy *policy.Policy, minTime mesh.Time) int {
+	rank := selector.NoDefaultRank
+	for _, monitor := range s.prober.FindPeer(site).Monitors() {
+		if monitor.State() == probe.StateAlive && !monitor.Path.IsRelayed() && monitor.LastRoundTripTime() >= minTime {
+			rank = min(rank, selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(monitor.Path, monitor.Attributes)))
+		}
+	}
+	return rank
+}
+
 // testUnlessReady tests path unless it is ready and has completed a round trip that began at or after minTime.
-func (s *Steering) testUnlessReady(now mesh.Time, path mesh.Path, minTime mesh.Time) {
+func (s *pathSearcher) testUnlessReady(now mesh.Time, path mesh.Path, minTime mesh.Time) {
 	monitor := s.prober.MonitorPath(path)
-	if state := s.describeMonitor(now, monitor); !state.IsReady(now) || state.LastRoundTripTime < minTime {
+	if state := describeMonitor(now, s.prober, monitor); !state.IsReady(now) || state.LastRoundTripTime < minTime {
 		s.prober.Test(now, monitor)
 	}
 }
 
 // mayAskEveryRelay reports whether the relays could serve the exhaustive searches that a regional outage would start.
-func (s *Steering) mayAskEveryRelay() bool {
+func (s *pathSearcher) mayAskEveryRelay() bool {
 	return s.config.SiteCount()*len(s.config.Relays()) <= maxExhaustivePairCount
 }
 
@@ -252,7 +290,7 @@ func (s *Steering) mayAskEveryRelay() bool {
 // have one leg measured already, and from the third round on a random sample of the others.
 // No relay avoids a fault of an uplink better than the local site's own, which need no handshake.
 // For a blocked flow it adds the relays that have a live tunnel, which cost only a query, and soon all relays if it may.
-func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *pathSearch) []mesh.SiteID {
+func (s *pathSearcher) listRelays(now mesh.Time, site mesh.SiteID, current *pathSearch) []mesh.SiteID {
 	localSite, age, all := s.prober.Site().ID, now.Sub(current.startTime), s.config.Relays()
 	relays, needsOtherRelays := s.config.HomeRelays(localSite), current.roundNeed != selector.SearchOtherUplink || current.acceptsAnyPath(now)
 	if needsOtherRelays {
@@ -288,7 +326,7 @@ func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *pathSear
 
 // dropUselessRelays removes the relays to which every measured tunnel already breaks the SLAs. Those tunnels are probed anyway, so
 // a local fault costs no query for any site. If it shows on the tunnels to two relays, and none is useful, the others are dropped too.
-func (s *Steering) dropUselessRelays(now mesh.Time, relays []mesh.SiteID, current *pathSearch) []mesh.SiteID {
+func (s *pathSearcher) dropUselessRelays(now mesh.Time, relays []mesh.SiteID, current *pathSearch) []mesh.SiteID {
 	const minUselessCount = 2
 	uselessCount, hasUsefulRelay := 0, false
 	relays = slices.DeleteFunc(relays, func(relay mesh.SiteID) bool {

@@ -31,32 +31,57 @@ type pendingMove struct {
 	isTentative bool        // it waits for a plan that makes it final
 }
 
-// findPendingMove returns nil if group has none.
-func (s *Steering) findPendingMove(group *flow.Group) *pendingMove {
-	if len(s.pendingMoves) == 0 {
+// pendingMoves holds at most one move for each group. An ended move has left byGroup, and stays in list until deleteEnded.
+type pendingMoves struct {
+	list    []*pendingMove // in the order of their first decisions, which keeps simulations repeatable
+	byGroup map[*flow.Group]*pendingMove
+}
+
+// find returns nil if group has no move.
+func (p *pendingMoves) find(group *flow.Group) *pendingMove {
+	if len(p.list) == 0 {
 		return nil
 	}
-	return s.pendingMoveByGroup[group]
+	return p.byGroup[group]
+}
+
+// add takes the move of a group that has none.
+func (p *pendingMoves) add(move *pendingMove) {
+	p.byGroup[move.group], p.list = move, append(p.list, move)
+}
+
+// end reports whether group had a move. It may be called during an iteration over list.
+func (p *pendingMoves) end(group *flow.Group) bool {
+	move := p.find(group)
+	if move != nil {
+		move.group = nil
+		delete(p.byGroup, group)
+	}
+	return move != nil
+}
+
+func (p *pendingMoves) deleteEnded() {
+	p.list = slices.DeleteFunc(p.list, func(move *pendingMove) bool { return move.group == nil })
+}
+
+// isOtherGroupLeaving reports whether another group on the path of group only waits for the answer of its target.
+func (p *pendingMoves) isOtherGroupLeaving(group *flow.Group) bool {
+	return slices.ContainsFunc(p.list, func(move *pendingMove) bool {
+		return move.group != nil && move.group != group && move.group.Path == group.Path && !move.isTentative
+	})
 }
 
 // GetPendingMove returns the decision that waits to take effect for group, or the zero value.
 func (s *Steering) GetPendingMove(group *flow.Group) (decision mesh.Decision, isTentative bool) {
-	if move := s.findPendingMove(group); move != nil {
+	if move := s.pendingMoves.find(group); move != nil {
 		return move.Decision.Decision, move.isTentative
 	}
 	return mesh.Decision{}, false
 }
 
-// isOtherGroupLeaving reports whether another group on the path of group only waits for the answer of its target.
-func (s *Steering) isOtherGroupLeaving(group *flow.Group) bool {
-	return slices.ContainsFunc(s.pendingMoves, func(move *pendingMove) bool {
-		return move.group != nil && move.group != group && move.group.Path == group.Path && !move.isTentative
-	})
-}
-
 // requestMove moves group at once if the guard permits that, and otherwise keeps the decision of plan if it may soon do so.
 func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.Decision, plan *selector.Plan) {
-	next, current := pendingMove{group: group, startTime: now, effectTime: plan.EffectTime, isTentative: plan.IsTentative}, s.findPendingMove(group)
+	next, current := pendingMove{group: group, startTime: now, effectTime: plan.EffectTime, isTentative: plan.IsTentative}, s.pendingMoves.find(group)
 	if current != nil && current.Path == decision.Path {
 		next.startTime = current.startTime
 	}
@@ -70,8 +95,7 @@ func (s *Steering) requestMove(now mesh.Time, group *flow.Group, decision mesh.D
 		*current = next
 		return
 	}
-	s.pendingMoveByGroup[group] = new(next)
-	s.pendingMoves = append(s.pendingMoves, s.pendingMoveByGroup[group])
+	s.pendingMoves.add(new(next))
 	s.inUseByPath[group.Path].isStale = true
 }
 
@@ -103,9 +127,8 @@ func (s *Steering) tryMove(now mesh.Time, move *pendingMove) (mustWait bool) {
 
 // cancelMove ends the pending move of group, if it has one.
 func (s *Steering) cancelMove(group *flow.Group) {
-	if move := s.findPendingMove(group); move != nil {
-		move.group, s.inUseByPath[group.Path].isStale = nil, true
-		delete(s.pendingMoveByGroup, group)
+	if s.pendingMoves.end(group) {
+		s.inUseByPath[group.Path].isStale = true
 	}
 }
 
@@ -131,7 +154,7 @@ func (s *Steering) isOverdue(now mesh.Time, path mesh.Path) bool {
 
 // retryMoves makes the pending moves that the guard permits by now, and ends those that have expired.
 func (s *Steering) retryMoves(now mesh.Time) {
-	for _, move := range s.pendingMoves {
+	for _, move := range s.pendingMoves.list {
 		switch group, age := move.group, now.Sub(move.Time); {
 		case group == nil:
 		case age >= pendingMoveLifetime, move.isTentative && age >= tentativeMoveTimeout && s.hasRecovered(now, group):
@@ -142,7 +165,7 @@ func (s *Steering) retryMoves(now mesh.Time) {
 			s.cancelMove(group)
 		}
 	}
-	s.pendingMoves = slices.DeleteFunc(s.pendingMoves, func(move *pendingMove) bool { return move.group == nil })
+	s.pendingMoves.deleteEnded()
 }
 
 // hasRecovered reports whether all paths of group deliver.

@@ -6,7 +6,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -24,7 +23,7 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	if destination.Site == 0 {
 		cacheKey = serviceKey{destination.Service, flowPolicy.ID}
 	}
-	if decision, ok := s.findCachedDecision(now, cacheKey); ok {
+	if decision, ok := s.services.findDecision(now, s.prober, cacheKey); ok {
 		return decision
 	}
 	for _, site := range s.listSites(destination) {
@@ -72,7 +71,7 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	if s.awaitsAlternative(now, destination, &request, plan.Targets[0].PathState) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
-	s.cacheDecision(now, cacheKey, plan)
+	s.services.storeDecision(now, s.prober, cacheKey, plan)
 	return plan.Decide(now, &plan.Targets[0])
 }
 
@@ -90,7 +89,7 @@ func (s *Steering) AddSecondPath(now mesh.Time, decision mesh.Decision, flowPoli
 	if !s.hasRedundancy(flowPolicy) {
 		return decision
 	}
-	first := s.describeMonitor(now, s.prober.MonitorPath(decision.Path))
+	first := describeMonitor(now, s.prober, s.prober.MonitorPath(decision.Path))
 	s.monitorSecondPaths(&first, flowPolicy)
 	pair := selector.Pair{Policy: flowPolicy, First: &first, Paths: s.describePaths(now, []mesh.SiteID{decision.Path.Site})}
 	pair.MeasuredTime = s.prober.FindPeer(decision.Path.Site).MeasuredTime()
@@ -177,26 +176,14 @@ func (s *Steering) testPreferredTunnels(now mesh.Time, sites []mesh.SiteID, flow
 			}
 		}
 		maxRank := lastUnmeteredRank
-		if liveRank := s.findFirstLiveRank(site, flowPolicy, 0); liveRank != selector.NoDefaultRank {
+		if liveRank := s.searcher.findFirstLiveRank(site, flowPolicy, 0); liveRank != selector.NoDefaultRank {
 			maxRank = max(maxRank, liveRank)
 		}
 		for path, attributes := range tunnels {
 			rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes))
 			if attributes.MeteredCount > 0 && rank < maxRank && s.prober.MonitorPath(path).LastTestTime() < requestTime {
-				s.testUnlessReady(now, path, 0)
+				s.searcher.testUnlessReady(now, path, 0)
 			}
 		}
 	}
-}
-
-// findFirstLiveRank returns the lowest default rank of a live, permitted tunnel to site
-// with a round trip since minTime, or selector.NoDefaultRank.
-func (s *Steering) findFirstLiveRank(site mesh.SiteID, flowPolicy *policy.Policy, minTime mesh.Time) int {
-	rank := selector.NoDefaultRank
-	for _, monitor := range s.prober.FindPeer(site).Monitors() {
-		if monitor.State() == probe.StateAlive && !monitor.Path.IsRelayed() && monitor.LastRoundTripTime() >= minTime {
-			rank = min(rank, selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(monitor.Path, monitor.Attributes)))
-		}
-	}
-	return rank
 }

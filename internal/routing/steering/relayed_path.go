@@ -32,9 +32,8 @@ type prediction struct {
 	testTime  mesh.Time
 }
 
-// HandleLegReport tests, end to end, the most promising path through relay for each search for the reported site.
-// The report selects what to measure, and moves no flow.
-func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
+// handleLegReport tests, end to end, the most promising path through relay for each search for the reported site.
+func (s *pathSearcher) handleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
 	for transports := range policy.AllTransports + 1 {
 		if current := s.searches[searchKey{report.Site, transports, true}]; current != nil {
 			s.recordLegs(now, relay, report, current)
@@ -43,7 +42,7 @@ func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 	}
 }
 
-func (s *Steering) recordLegs(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch) {
+func (s *pathSearcher) recordLegs(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch) {
 	if len(report.Legs) > 0 {
 		current.legTime, current.reportTimes[relay] = now, now
 	}
@@ -54,7 +53,7 @@ func (s *Steering) recordLegs(now mesh.Time, relay mesh.SiteID, report wire.LegM
 	}
 }
 
-func (s *Steering) testReportedPaths(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch) {
+func (s *pathSearcher) testReportedPaths(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch) {
 	if current.isBlocked && !s.isStillBlocked(now, current) {
 		return // The outage has ended, or its flows have left.
 	}
@@ -80,7 +79,7 @@ func (s *Steering) testReportedPaths(now mesh.Time, relay mesh.SiteID, report wi
 }
 
 // hasBetterTrial reports whether enough paths that are no worse than predicted are being tested, or have just answered.
-func (s *Steering) hasBetterTrial(now mesh.Time, current *pathSearch, predicted *prediction) bool {
+func (s *pathSearcher) hasBetterTrial(now mesh.Time, current *pathSearch, predicted *prediction) bool {
 	trialCount := 0
 	for _, other := range current.tested {
 		hasSameEnds := other.path.Local == predicted.path.Local && other.path.Remote == predicted.path.Remote
@@ -92,7 +91,7 @@ func (s *Steering) hasBetterTrial(now mesh.Time, current *pathSearch, predicted 
 	return trialCount >= maxBlockedTrialCount || trialCount > 0 && !current.isBlocked
 }
 
-func (s *Steering) isTrialRunning(now mesh.Time, trial *prediction) bool {
+func (s *pathSearcher) isTrialRunning(now mesh.Time, trial *prediction) bool {
 	lateness := now.Sub(trial.testTime) - trial.roundTrip
 	if lateness >= trialDuration {
 		return false
@@ -102,7 +101,7 @@ func (s *Steering) isTrialRunning(now mesh.Time, trial *prediction) bool {
 }
 
 // startTrial tests the path of predicted. Only its first test makes it a trial, so that the search goes on to the next best.
-func (s *Steering) startTrial(now mesh.Time, current *pathSearch, predicted prediction) {
+func (s *pathSearcher) startTrial(now mesh.Time, current *pathSearch, predicted prediction) {
 	s.testUnlessReady(now, predicted.path, 0)
 	if !slices.ContainsFunc(current.tested, func(other prediction) bool { return other.path == predicted.path }) {
 		predicted.testTime = now
@@ -111,7 +110,7 @@ func (s *Steering) startTrial(now mesh.Time, current *pathSearch, predicted pred
 }
 
 // hasFoundTunnel reports whether a permitted, undrained tunnel to site is up, and has answered since current began.
-func (s *Steering) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *pathSearch) bool {
+func (s *pathSearcher) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *pathSearch) bool {
 	return slices.ContainsFunc(s.prober.FindPeer(site).Monitors(), func(monitor *probe.Monitor) bool {
 		if monitor.Path.IsRelayed() || s.prober.IsDrained(monitor.Path) ||
 			monitor.LastRoundTripTime() < max(current.startTime, now.Add(-2*maxBlockedRoundInterval)) {
@@ -123,7 +122,7 @@ func (s *Steering) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *path
 
 // testUnreportedLegs tests a path to each uplink of site through each relay whose report would leave too little of a failover's
 // time for that. If isSiteFar, every report would.
-func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, current *pathSearch, isSiteFar bool) {
+func (s *pathSearcher) testUnreportedLegs(now mesh.Time, site mesh.SiteID, current *pathSearch, isSiteFar bool) {
 	for _, relay := range s.listRelays(now, site, current) {
 		if _, roundTrip, _ := s.prober.SelectControlPath(now, relay, 0); roundTrip <= maxLegQueryRoundTrip && !isSiteFar {
 			continue
@@ -142,7 +141,7 @@ func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, current *
 
 // composeRelayedPaths returns, for each local uplink, the best combination of a live tunnel to relay and a reported leg, best first.
 // With includesSuspect, it does not wait for the test of a slow tunnel or of its uplink.
-func (s *Steering) composeRelayedPaths(
+func (s *pathSearcher) composeRelayedPaths(
 	now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch, includesSuspect bool,
 ) []prediction {
 	var predictions []prediction
@@ -170,7 +169,7 @@ func (s *Steering) composeRelayedPaths(
 
 // predictPath ranks a relayed path with metrics as the selector would once it is measured. It is good if it meets the SLA of the
 // highest priority that needs the search, and marginal if it meets only another.
-func (s *Steering) predictPath(path mesh.Path, attributes probe.Attributes, metrics policy.Metrics, current *pathSearch) prediction {
+func (s *pathSearcher) predictPath(path mesh.Path, attributes probe.Attributes, metrics policy.Metrics, current *pathSearch) prediction {
 	metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
 	state := describeUnmeasured(path, attributes)
 	state.IsDrained, state.Estimate = s.prober.IsDrained(path), &estimator.Estimate{Mean: metrics, Upper: metrics}

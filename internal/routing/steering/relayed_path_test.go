@@ -12,7 +12,7 @@ const nearDelay = 5 * time.Millisecond
 
 func TestOnlyABetterRelayedPathIsTestedBesideTheBest(t *testing.T) {
 	f := newFixture(t, nearDelay)
-	f.searchPaths(f.now, targetSite, f.voice, selector.SearchBetter)
+	f.searcher.searchPaths(f.now, targetSite, f.voice, selector.SearchBetter)
 	f.reportLeg(1, 40)
 	f.reportLeg(2, 80)
 	f.reportLeg(3, 10)
@@ -22,7 +22,7 @@ func TestOnlyABetterRelayedPathIsTestedBesideTheBest(t *testing.T) {
 
 func TestSearchGoesOnToTheNextRelayIfTheBestDoesNotAnswer(t *testing.T) {
 	f := newFixture(t, nearDelay)
-	f.searchPaths(f.now, targetSite, f.voice, selector.SearchBetter)
+	f.searcher.searchPaths(f.now, targetSite, f.voice, selector.SearchBetter)
 	f.reportLeg(1, 10)
 	f.runFor(2 * trialMargin)
 	f.reportLeg(1, 10)
@@ -32,7 +32,7 @@ func TestSearchGoesOnToTheNextRelayIfTheBestDoesNotAnswer(t *testing.T) {
 
 func TestFlowWithoutAPathTestsTwoRelaysAtATime(t *testing.T) {
 	f := newFixture(t, nearDelay)
-	f.searchPaths(f.now, targetSite, f.voice, selector.SearchBlocked)
+	f.searcher.searchPaths(f.now, targetSite, f.voice, selector.SearchBlocked)
 	f.reportLeg(1, 10)
 	f.reportLeg(2, 30)
 	f.reportLeg(3, 70)
@@ -41,10 +41,10 @@ func TestFlowWithoutAPathTestsTwoRelaysAtATime(t *testing.T) {
 
 func TestRelayedPathMustMeetTheSLAOfAFlowThatSearches(t *testing.T) {
 	f := newFixture(t, nearDelay)
-	f.searchPaths(f.now, targetSite, f.voice, selector.SearchBetter)
+	f.searcher.searchPaths(f.now, targetSite, f.voice, selector.SearchBetter)
 	f.reportLeg(1, 200)
 	f.expectTestedRelays(t)
-	f.searchPaths(f.now, targetSite, f.bulk, selector.SearchBetter)
+	f.searcher.searchPaths(f.now, targetSite, f.bulk, selector.SearchBetter)
 	f.reportLeg(2, 400)
 	f.reportLeg(3, 200)
 	f.expectTestedRelays(t, 3)
@@ -52,7 +52,7 @@ func TestRelayedPathMustMeetTheSLAOfAFlowThatSearches(t *testing.T) {
 
 func TestReportAfterTheEndOfAnOutageStartsNoTest(t *testing.T) {
 	f := newFixture(t, nearDelay)
-	f.searchPaths(f.now, targetSite, f.voice, selector.SearchBlocked)
+	f.searcher.searchPaths(f.now, targetSite, f.voice, selector.SearchBlocked)
 	f.runFor(time.Second)
 	f.reportLeg(1, 10)
 	f.expectTestedRelays(t)
@@ -61,7 +61,7 @@ func TestReportAfterTheEndOfAnOutageStartsNoTest(t *testing.T) {
 func TestFaultOfAnUplinkAsksOnlyTheLocalHomeRelays(t *testing.T) {
 	f := newFixture(t, nearDelay)
 	for range 40 {
-		f.searchPaths(f.now, targetSite, f.voice, selector.SearchOtherUplink)
+		f.searcher.searchPaths(f.now, targetSite, f.voice, selector.SearchOtherUplink)
 		f.runFor(testTickInterval)
 	}
 	relays, expected := slices.Compact(slices.Sorted(slices.Values(f.queries))), slices.Sorted(slices.Values(f.config.HomeRelays(localSite)))
@@ -84,7 +84,7 @@ func TestRelaysAreAskedOnlyIfTheFirstLegAllowsAUsefulPath(t *testing.T) {
 	} {
 		f := newFixture(t, testCase.delay)
 		for range 40 {
-			f.searchPaths(f.now, targetSite, f.voice, testCase.need)
+			f.searcher.searchPaths(f.now, targetSite, f.voice, testCase.need)
 			f.runFor(testTickInterval)
 		}
 		if hasQueries := len(f.queries) > 0; hasQueries != testCase.expectedQueries {

@@ -111,7 +111,7 @@ func (s *Steering) searchServingSites(now mesh.Time, group *flow.Group) {
 	}
 	for _, site := range s.listBetterSites(now, group.Destination, group.Path.Site) {
 		if !s.HasPermittedPath(site, group.Policy) {
-			s.searchPaths(now, site, group.Policy, selector.SearchUndrained)
+			s.searcher.searchPaths(now, site, group.Policy, selector.SearchUndrained)
 		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // describeMonitor returns the state of the path of monitor.
-func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) selector.PathState {
-	groups := s.prober.GetGroupStatus(monitor)
+func describeMonitor(now mesh.Time, prober *probe.Prober, monitor *probe.Monitor) selector.PathState {
+	groups := prober.GetGroupStatus(monitor)
 	state := selector.PathState{
 		Path: monitor.Path, Transports: monitor.Transports, MeteredCount: monitor.MeteredCount,
 		IsTesting: monitor.IsTesting(), IsOverdue: monitor.IsOverdue(now), IsUplinkSilent: groups.IsSuspect,
@@ -26,7 +26,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		UplinkSilenceTime: groups.SilenceTime,
 		Timeout:           monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
 		NoisePercent: monitor.Samples().NoisePercent(),
-		CopyState:    s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
+		CopyState:    prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
 	}
 	switch monitor.State() {
 	case probe.StateUnknown:
@@ -69,7 +69,7 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) pathgroup.Evidence
 		return pathgroup.Evidence{IsMissing: true, HasFailed: true}
 	}
 	evidence := pathgroup.Evidence{RoundTripTime: monitor.LastRoundTripTime(), AnswerTime: monitor.EchoArrivalTime()}
-	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
+	if describeMonitor(now, s.prober, monitor).Liveness != selector.LivenessUp {
 		evidence.IsMissing, evidence.HasFailed, evidence.HasStreamFailed = true, monitor.HasFailed(now), monitor.HasStreamFailed(now)
 		evidence.HasAnswered, evidence.SiteSilence = monitor.HasAnswered(now), s.prober.ProbingDuration(now, monitor.Peer.LastRoundTripTime())
 	}
@@ -88,7 +88,7 @@ func (s *Steering) describePathInUse(now mesh.Time, u *pathInUse) selector.PathS
 	if u.monitor == nil {
 		return selector.PathState{Path: u.path, Liveness: selector.LivenessFailed, IsUplinkSilent: true, Estimate: &estimator.Estimate{}}
 	}
-	return s.describeMonitor(now, u.monitor)
+	return describeMonitor(now, s.prober, u.monitor)
 }
 
 // describeStreamPath is describePathInUse for flows that need a verdict, and take the end of a dense stream as one.
@@ -119,7 +119,7 @@ func (s *Steering) appendPathStates(states []selector.PathState, now mesh.Time, 
 	member := s.describeMember(site)
 	for _, monitor := range s.prober.FindPeer(site).Monitors() {
 		if !slices.Contains(excluded, monitor.Path) && !s.isReplaced(monitor.Path) {
-			states = append(states, s.describeMonitor(now, monitor))
+			states = append(states, describeMonitor(now, s.prober, monitor))
 			states[len(states)-1].Member = member
 		}
 	}

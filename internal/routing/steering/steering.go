@@ -22,6 +22,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // PeerIdleTimeout is how long a peer stays active after its last flow.
@@ -46,7 +47,6 @@ type Steering struct {
 	config     *config.Config
 	random     *rand.Rand
 	prober     *probe.Prober
-	sender     pathgroup.Sender
 	planner    *selector.Planner
 	table      *flow.Table
 	grants     *grant.Holder
@@ -62,13 +62,12 @@ type Steering struct {
 	pathsInUse  []*pathInUse
 	groupCount  int
 	failing     []*pathInUse // those whose path is not up, which cannot wait for a tick
-	services    map[serviceKey]serviceChoice
-	searches    map[searchKey]*pathSearch
+	services    serviceCache
+	searcher    pathSearcher
 	backoff     searchBackoff
 
-	pendingMoves       []*pendingMove // may contain ended ones
-	pendingMoveByGroup map[*flow.Group]*pendingMove
-	driftDrawCounts    map[*flow.Group]int // see maxDriftDraws
+	pendingMoves    pendingMoves
+	driftDrawCounts map[*flow.Group]int // see maxDriftDraws
 
 	alternativeWaits map[searchKey]alternativeWait
 	replacedPaths    map[mesh.Path]mesh.Time   // until when each counts as removed; see markReplacedPaths
@@ -89,21 +88,24 @@ type Steering struct {
 
 // New returns a Steering that defers every decision until SetEnabled(true). SetFlowTable must be called before any other method.
 func New(now mesh.Time, options Options) *Steering {
+	planner := selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random)
 	return &Steering{
-		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
-		planner: selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
-		budget:  options.Budget,
-		grants:  options.Grants, standbys: options.Standbys, capacities: options.Capacities,
-		inUseByPath:        make(map[mesh.Path]*pathInUse),
-		services:           make(map[serviceKey]serviceChoice),
-		searches:           make(map[searchKey]*pathSearch),
-		backoff:            newSearchBackoff(),
-		pendingMoveByGroup: make(map[*flow.Group]*pendingMove),
-		driftDrawCounts:    make(map[*flow.Group]int),
-		alternativeWaits:   make(map[searchKey]alternativeWait),
-		replacedPaths:      make(map[mesh.Path]mesh.Time),
-		silentSites:        make(map[mesh.SiteID]mesh.Time),
-		lastTickTime:       now, deadline: mesh.Never,
+		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, planner: planner,
+		searcher: pathSearcher{
+			config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender, planner: planner,
+			searches: make(map[searchKey]*pathSearch),
+		},
+		budget: options.Budget,
+		grants: options.Grants, standbys: options.Standbys, capacities: options.Capacities,
+		inUseByPath:      make(map[mesh.Path]*pathInUse),
+		services:         serviceCache{},
+		backoff:          newSearchBackoff(),
+		pendingMoves:     pendingMoves{byGroup: make(map[*flow.Group]*pendingMove)},
+		driftDrawCounts:  make(map[*flow.Group]int),
+		alternativeWaits: make(map[searchKey]alternativeWait),
+		replacedPaths:    make(map[mesh.Path]mesh.Time),
+		silentSites:      make(map[mesh.SiteID]mesh.Time),
+		lastTickTime:     now, deadline: mesh.Never,
 	}
 }
 
@@ -124,7 +126,7 @@ func (s *Steering) SetConfig(now mesh.Time, next *config.Config) {
 	if !next.SharesInventory(s.config) {
 		s.capacities.Reset()
 	}
-	s.config = next
+	s.config, s.searcher.config = next, next
 	s.grants.SetConfig(next)
 	clear(s.services)
 	for _, u := range s.pathsInUse {
@@ -145,6 +147,11 @@ func (s *Steering) HandleStateChange(path mesh.Path) {
 // HandleTestPassed notes a new round trip, for which flows may be waiting.
 func (s *Steering) HandleTestPassed() { s.hasNewInput = true }
 
+// HandleLegReport tests the most promising paths through relay. The report selects what to measure, and moves no flow.
+func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
+	s.searcher.handleLegReport(now, relay, report)
+}
+
 // Tick reviews every path in use. Advance must follow it.
 func (s *Steering) Tick(now mesh.Time) {
 	// A stall must not release the moves of its whole duration at once.
@@ -152,7 +159,7 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.lastTickTime, s.hasNewInput = now, true
 	s.prefetchPathsInUse()
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
-	s.expireSearches(now)
+	s.searcher.expireSearches(now)
 	s.backoff.tick(now, len(s.pathsInUse))
 	s.transitOutages = nil
 	s.expireAlternativeWaits(now)
