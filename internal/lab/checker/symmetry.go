@@ -85,6 +85,8 @@ func (c *checker) findReadyTime(source mesh.SiteID, path mesh.Path, instant time
 			// The history shows only the first leg of a relayed packet.
 			arrivalTime := min(
 				c.model.FindNextDelivery(tunnel, startup.Start), c.model.FindNextSiteDelivery(tunnel.From.Site, otherEnd, startup.Start))
+			// One period of deliveries can include those of the previous process.
+			arrivalTime = max(arrivalTime, startup.Start+c.findMinDelay(tunnel.From.Site, otherEnd, startup.Start))
 			startDeadline := startup.Start + groundtruth.MaxStartTime
 			readyTime, limit = max(readyTime, min(arrivalTime, startDeadline)), max(limit, startDeadline)
 		}
@@ -93,4 +95,14 @@ func (c *checker) findReadyTime(source mesh.SiteID, path mesh.Path, instant time
 		return min(readyTime, limit)
 	}
 	return readyTime
+}
+
+// findMinDelay returns the one-way delay at instant of the fastest path from sender to receiver, or 0 if there is none.
+func (c *checker) findMinDelay(sender, receiver mesh.SiteID, instant time.Duration) (minDelay time.Duration) {
+	for path := range c.model.GetUnloadedSnapshot(instant).Paths(sender, receiver, nil) {
+		if delay := c.model.MeasureRoute(newAlternativeRoute(sender, path), instant).Forward.Delay; minDelay == 0 || delay < minDelay {
+			minDelay = delay
+		}
+	}
+	return minDelay
 }

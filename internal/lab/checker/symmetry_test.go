@@ -28,6 +28,16 @@ func TestSymmetry(t *testing.T) {
 			placeFlow(b).Bind(1.1, fixture.MPLSPath).Bind(instant, fixture.MPLSPath)
 		}
 	}
+	// The one-way delay is 511 ms, and the history joins the deliveries of the two processes.
+	slowRestart := []string{
+		"{at: 10s, for: 1s, action: kill, sites: {name: dc-west}}", "{at: 5s, action: degrade, uplinks: {name: dc-west}, delay: 500ms}",
+	}
+	bindAfterShortRestart := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.MPLSPath, 0, 90, 0)
+			placeFlow(b).Bind(1.1, fixture.MPLSPath).Bind(instant, fixture.MPLSPath)
+		}
+	}
 	// The path enters the NAT of the destination's cellular uplink, and first delivers at 10 s.
 	bindBehindNAT := func(local mesh.UplinkIndex, instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
@@ -59,6 +69,8 @@ func TestSymmetry(t *testing.T) {
 		"paused destination":               {[]string{"{at: 9s, for: 11s, action: pause, sites: {name: dc-west}}"}, bindMove(21), ""},
 		"1 s after a restart's first send": {restart, bindAfterRestart(17), ""},
 		"2 s after a restart's first send": {restart, bindAfterRestart(18), unbound},
+		"in time after a short restart":    {slowRestart, bindAfterShortRestart(13.5), ""},
+		"late after a short restart":       {slowRestart, bindAfterShortRestart(13.6), unbound},
 		"1 s after one NAT opens":          {nil, bindBehindNAT(fixture.ISP, 11), unbound},
 		"1 s after two NATs open":          {nil, bindBehindNAT(fixture.LTE, 11), ""},
 		"2 s after two NATs open":          {nil, bindBehindNAT(fixture.LTE, 12), unbound},
