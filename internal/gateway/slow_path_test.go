@@ -248,3 +248,18 @@ func TestRestartOfPeerKeepsDwellingFlowOnSlowPath(t *testing.T) {
 		f.expectMoveCount(1)
 	}
 }
+
+// The source's isolation ends with only a relayed path left. A report of the relay's legs would cost one round trip too many.
+func TestFailoverOverASlowRelayAfterAnIsolation(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < time.Second; phase += 250 * time.Millisecond {
+		f := newFixture(t)
+		id := f.openSettledFlow(toTarget, "wired")
+		failUplinks(f.source, mpls, isp, lte)
+		f.source.Impairments[mpls] = addDelay(500 * time.Millisecond)
+		f.RunFor(13*time.Second + phase)
+		failUplinks(f.source, isp, lte)
+		f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+		f.waitUntil(mesh.MaxFailoverTime, "a relayed path", func() bool { return f.decisions[id].Path.IsRelayed() })
+	}
+}

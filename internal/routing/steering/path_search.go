@@ -129,6 +129,7 @@ func (s *pathSearcher) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *
 		}
 		s.searches[key] = current
 	}
+	previousNeedTime := current.lastNeedTime
 	current.lastNeedTime, current.isBlocked = now, isBlocked || wasBlocked
 	current.roundNeed = max(current.roundNeed, need)
 	if isBlocked {
@@ -155,7 +156,15 @@ func (s *pathSearcher) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *
 		current.roundCount, current.roundNeed = current.roundCount+1, selector.SearchNone
 	}
 	if isSiteFar := need == selector.SearchUnreported; isSiteFar || isNew && isBlocked {
-		s.testUnreportedLegs(now, site, current, isSiteFar)
+		for _, relay := range s.listRelays(now, site, current) {
+			s.testUnreportedLegs(now, relay, site, current, isSiteFar)
+		}
+	} else if isBlocked { // After an outage of the local site, a failover's time runs from the return of the relays.
+		for _, relay := range s.config.Relays() {
+			if peer := s.prober.FindPeer(relay); peer != nil && relay != site && peer.ReachableTime() > previousNeedTime {
+				s.testUnreportedLegs(now, relay, site, current, false)
+			}
+		}
 	}
 }
 

@@ -120,21 +120,19 @@ func (s *pathSearcher) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *
 	})
 }
 
-// testUnreportedLegs tests a path to each uplink of site through each relay whose report would leave too little of a failover's
+// testUnreportedLegs tests a path to each uplink of site through relay, if its report would leave too little of a failover's
 // time for that. If isSiteFar, every report would.
-func (s *pathSearcher) testUnreportedLegs(now mesh.Time, site mesh.SiteID, current *pathSearch, isSiteFar bool) {
-	for _, relay := range s.listRelays(now, site, current) {
-		if _, roundTrip, _ := s.prober.SelectControlPath(now, relay, 0); roundTrip <= maxLegQueryRoundTrip && !isSiteFar {
-			continue
+func (s *pathSearcher) testUnreportedLegs(now mesh.Time, relay, site mesh.SiteID, current *pathSearch, isSiteFar bool) {
+	if _, roundTrip, _ := s.prober.SelectControlPath(now, relay, 0); roundTrip <= maxLegQueryRoundTrip && !isSiteFar {
+		return
+	}
+	for remote := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		report := wire.LegMessage{Site: site}
+		for relayOut := range mesh.UplinkIndex(mesh.MaxUplinks) {
+			report.Legs = append(report.Legs, wire.Leg{RelayOut: relayOut, Remote: remote})
 		}
-		for remote := range mesh.UplinkIndex(mesh.MaxUplinks) {
-			report := wire.LegMessage{Site: site}
-			for relayOut := range mesh.UplinkIndex(mesh.MaxUplinks) {
-				report.Legs = append(report.Legs, wire.Leg{RelayOut: relayOut, Remote: remote})
-			}
-			for _, predicted := range s.composeRelayedPaths(now, relay, report, current, true) {
-				s.testUnlessReady(now, predicted.path, 0)
-			}
+		for _, predicted := range s.composeRelayedPaths(now, relay, report, current, true) {
+			s.testUnlessReady(now, predicted.path, 0)
 		}
 	}
 }
