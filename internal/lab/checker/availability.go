@@ -55,9 +55,9 @@ func (c *checker) checkRequest(flow *flowLog, events []history.SiteFlowEvent, wa
 			decision = &reply
 		}
 	}
-	getDeadline := func(path mesh.Path, deliveryTime time.Duration) time.Duration {
+	getDeadline := func(path mesh.Path, resumeTime, deliveryTime time.Duration) time.Duration {
 		return max(deliveryTime+c.getSiteWaitTime(flow, path.Site, lastSite)+c.getDefaultOrderWaitTime(flow, wait, path, decision),
-			c.findAffinityDeadline(flow, wait, path.Site))
+			c.findAffinityDeadline(flow, wait, resumeTime, path.Site))
 	}
 	if path, period, found := c.findOpenPath(flow, wait, wait.Start, getDeadline); found {
 		c.addFlowViolation(&c.Availability, period.End, flow.Source, flow, fmt.Sprintf(
@@ -74,7 +74,7 @@ func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) boo
 		return false
 	}
 	lookback := history.Interval{Start: max(window.Start-maxOpenTime-c.getTolerance()-1, 0), End: window.End}
-	path, period, found := c.findOpenPath(flow, lookback, window.End, func(_ mesh.Path, deliveryTime time.Duration) time.Duration {
+	path, period, found := c.findOpenPath(flow, lookback, window.End, func(_ mesh.Path, _, deliveryTime time.Duration) time.Duration {
 		return deliveryTime + maxDetectionTime
 	})
 	if found {
@@ -96,14 +96,15 @@ func (c *checker) getSiteWaitTime(flow *flowLog, site, lastSite mesh.SiteID) tim
 
 // findAffinityDeadline returns until when service_affinity may keep a request that is pending during wait from site, or 0.
 // A source that has rebooted cannot know which site of a service holds a tuple. So it waits for each that is
-// silent, until the failover delay has passed since that site was last known to be reachable.
-func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, site mesh.SiteID) (deadline time.Duration) {
+// silent, until the failover delay has passed since that site was last known to be reachable, and since the source resumed at resumeTime.
+func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, resumeTime time.Duration, site mesh.SiteID) (deadline time.Duration) {
 	// A first boot counts as a reboot, and a process that starts before that doubt has ended inherits it.
 	doubt := history.Interval{Start: wait.Start - maxDoubtTime, End: wait.End}
 	if flow.Destination.Service == 0 || doubt.Start >= 0 && !c.model.WasStopped(flow.Source, doubt) {
 		return 0
 	}
 	delay := c.model.Topology.Services[flow.Destination.Service-1].FailoverDelay
+	wait.Start = resumeTime
 	for _, other := range c.model.ListDestinationSites(flow.Destination) {
 		if other == site {
 			continue
@@ -162,7 +163,7 @@ func (c *checker) listConfiguredTunnels(source, site mesh.SiteID) iter.Seq[mesh.
 // trips that open it, and that period, which is part of interval and ends no earlier than minEndTime.
 func (c *checker) findOpenPath(
 	flow *flowLog, interval history.Interval, minEndTime time.Duration,
-	getDeadline func(path mesh.Path, deliveryTime time.Duration) time.Duration,
+	getDeadline func(path mesh.Path, resumeTime, deliveryTime time.Duration) time.Duration,
 ) (mesh.Path, history.Interval, bool) {
 	for active := range c.listDecidingPeriods(flow.Source, interval) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
@@ -174,7 +175,8 @@ func (c *checker) findOpenPath(
 				// A destination that knows nothing of the flow has no reason to open its NAT.
 				period.Start = c.findOpenTime(flow.Source, path, period.Start)
 				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
-				if period.End >= minEndTime && period.Length() > maxDetectionTime && period.End > getDeadline(path, period.Start)+setupTime+c.getTolerance() {
+				if period.End >= minEndTime && period.Length() > maxDetectionTime &&
+					period.End > getDeadline(path, active.Start, period.Start)+setupTime+c.getTolerance() {
 					return path, period, true
 				}
 			}
