@@ -95,8 +95,8 @@ func (c *checker) getSiteWaitTime(flow *flowLog, site, lastSite mesh.SiteID) tim
 }
 
 // findAffinityDeadline returns until when service_affinity may keep a request that is pending during wait from site, or 0.
-// A source that has rebooted cannot know which site of a service holds a tuple. So it waits for each that is
-// silent, until the failover delay has passed since that site was last known to be reachable, and since the source resumed at resumeTime.
+// A source that has rebooted cannot know which site of a service holds a tuple. So it waits for the answer of each,
+// or until the failover delay has passed since that site was last known to be reachable, and since the source resumed at resumeTime.
 func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, resumeTime time.Duration, site mesh.SiteID) (deadline time.Duration) {
 	// A first boot counts as a reboot, and a process that starts before that doubt has ended inherits it.
 	doubt := history.Interval{Start: wait.Start - maxDoubtTime, End: wait.End}
@@ -109,6 +109,8 @@ func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, res
 		if other == site {
 			continue
 		}
+		roundTrip := c.findMinDelay(flow.Source, other, wait.Start) + c.findMinDelay(other, flow.Source, wait.Start)
+		deadline = max(deadline, wait.Start+maxFirstAnswerTime+maxOpenRoundTrips*min(roundTrip, maxDeliveryRoundTrip))
 		for _, outage := range c.listOutages(flow, other, wait, func(outages []history.Interval) bool { return len(outages) == 0 }) {
 			// No path counts during the source's startup, although the site may have answered then.
 			startup, _ := c.model.FindStartup(flow.Source, outage.Start)

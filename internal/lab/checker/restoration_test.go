@@ -220,6 +220,7 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 		"5 s for a new flow":                   {[]string{rebootSource, cutSite}, openNewFlow(25, 30), "got no decision"},
 		"4 s for a new flow without a reboot":  {[]string{cutSite}, openNewFlow(35, 39), "got no decision"},
 		"4 s after a pause":                    {[]string{rebootSource, cutSite, "{at: 21s, for: 9s, action: pause, sites: {name: east-1}}"}, reopenAt(34), ""},
+		"6 s for a slow site":                  {[]string{rebootSource, "{at: 12s, action: degrade, uplinks: {name: dc-west}, delay: 600ms}"}, reopenAt(26), ""},
 		"6 s for a silent site":                {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
 		"6 s for a live site":                  {[]string{rebootSource}, reopenAt(26), "got no decision"},
 	})
