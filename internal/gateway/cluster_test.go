@@ -375,7 +375,8 @@ func TestReopenedFlowWhoseMemberDiesAfterAnsweringIsDecidedInTime(t *testing.T) 
 	id = f.openLeasedTuple(f.source, tuple, "default", idleLease)
 	f.RunFor(300 * time.Millisecond)
 	failUplinks(member, mpls, isp, lte)
-	f.waitUntil(mesh.MaxFailoverTime-300*time.Millisecond, "a decision", func() bool { return f.decisions[id].Path.Site != 0 })
+	const siteTimeout = config.DefaultFailoverDelay + time.Second // The silent site may have been reachable until its first answer was due.
+	f.waitUntil(siteTimeout-100*time.Millisecond, "a decision", func() bool { return f.decisions[id].Path.Site != 0 })
 	if decided := f.getMember(id); decided == member || !slices.Contains(clusterMembers, decided.Site.ID) {
 		t.Errorf("the flow is at gateway %d, expected another member than %d", decided.Site.ID, member.Site.ID)
 	}

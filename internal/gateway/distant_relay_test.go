@@ -47,19 +47,29 @@ func TestFailoverFromCellularFindsAHomeRelayOfTheTargetInTime(t *testing.T) {
 	f.waitUntil(timeout, "the move to that relay", func() bool { return f.decisions[id].Path.Relay == relay })
 }
 
-// The one relay that still reaches the target is a home relay of neither end.
-func TestFailoverFromCellularIsExpectedToFindAnotherRelayLate(t *testing.T) {
-	t.Parallel()
+// checkFailoverThroughOtherRelay returns an error if a flow is late on the relay at index among those that are home relays of neither end.
+func checkFailoverThroughOtherRelay(t *testing.T, index int) (violation error) {
 	f, id := newCellularSourceFixture(t)
 	active := f.source.Config()
-	relays, homeRelays := active.Relays(), slices.Concat(active.HomeRelays(6), active.HomeRelays(toTarget.Site))
-	relay := relays[slices.IndexFunc(relays, func(site mesh.SiteID) bool { return !slices.Contains(homeRelays, site) })]
+	homeRelays := slices.Concat(active.HomeRelays(6), active.HomeRelays(toTarget.Site))
+	relay := slices.DeleteFunc(slices.Clone(active.Relays()), func(site mesh.SiteID) bool { return slices.Contains(homeRelays, site) })[index]
 	f.cutOffTargetExceptFrom(relay)
 	f.RunFor(mesh.MaxFailoverTime)
-	var violation error
 	if path := f.decisions[id].Path; path.Relay != relay {
 		violation = fmt.Errorf("the flow is on %+v after 3 s, expected relay %d", path, relay)
 	}
 	f.waitUntil(time.Minute, "the move to that relay", func() bool { return f.decisions[id].Path.Relay == relay })
+	return violation
+}
+
+// Only one relay still reaches the target. The search samples the relays, so it finds some of them in time by chance.
+func TestFailoverFromCellularIsExpectedToFindAnotherRelayLate(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for _, index := range []int{5, 10, 0, 3, 8} {
+		if violation = checkFailoverThroughOtherRelay(t, index); violation != nil {
+			break
+		}
+	}
 	knownbug.ExpectFailure(t, 469, violation)
 }
