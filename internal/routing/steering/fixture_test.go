@@ -37,6 +37,7 @@ type fixture struct {
 	queries  []mesh.SiteID // the relays that were asked for legs
 
 	hasBacklog bool // every peer advertises one
+	isCutOff   bool // every probe is lost
 
 	voice, bulk *policy.Policy // with latency limits of 100 ms and 300 ms
 }
@@ -55,7 +56,7 @@ type probeSender struct {
 }
 
 func (s probeSender) SendProbe(now mesh.Time, path mesh.Path, _ mesh.Urgency, _ mesh.MessageClass, message []byte) bool {
-	if f := s.fixture; path.Site <= localSite && !path.IsRelayed() {
+	if f := s.fixture; path.Site <= localSite && !path.IsRelayed() && !f.isCutOff {
 		f.inFlight = append(f.inFlight, probeDelivery{now.Add(f.delay), path.Site, path.Reverse(s.site), slices.Clone(message)})
 	}
 	return true

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -57,11 +58,8 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	s.requestMeasurements(now, &measurements)
 	switch plan.Reason {
 	case mesh.ReasonPending:
-		// On a slow path, the handshake takes most of placementTimeout, and P3's round trip follows it.
-		hasNewSession := func(site mesh.SiteID) bool {
-			return now.Sub(s.prober.FindPeer(site).HandshakeTime()) < mesh.MaxRoundTripAge
-		}
-		if (plan.RetryTime != 0 || slices.ContainsFunc(sites, hasNewSession)) && !request.IsOverdue {
+		isAnswering := func(site mesh.SiteID) bool { return s.isAnswering(now, site, flowPolicy) }
+		if (plan.RetryTime != 0 || slices.ContainsFunc(sites, isAnswering)) && !request.IsOverdue {
 			return mesh.Decision{Reason: mesh.ReasonPending}
 		}
 		return s.placeWithoutAnswer(now, sites, flowPolicy, requestTime, request.WaitTime)
@@ -73,6 +71,16 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	}
 	s.services.storeDecision(now, s.prober, cacheKey, plan)
 	return plan.Decide(now, &plan.Targets[0])
+}
+
+// isAnswering reports whether site has just completed a handshake, or a round trip on a permitted path.
+// On a slow path that takes most of placementTimeout, and the round trip that P3 accepts may follow it.
+func (s *Steering) isAnswering(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy) bool {
+	peer := s.prober.FindPeer(site)
+	return now.Sub(peer.HandshakeTime()) < mesh.MaxRoundTripAge || slices.ContainsFunc(peer.Monitors(), func(monitor *probe.Monitor) bool {
+		return now.Sub(monitor.EchoArrivalTime()) < mesh.MaxRoundTripAge && monitor.RoundTrip() < mesh.MaxRoundTripAge &&
+			describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(flowPolicy)
+	})
 }
 
 // awaitPreferredTunnels keeps the signals that open a NAT from backing off on the tunnels for which plan waits by the default order.

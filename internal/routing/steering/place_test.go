@@ -48,6 +48,25 @@ func TestFlowToASilentSiteIsRefusedAtThePlacementTimeout(t *testing.T) {
 	}
 }
 
+// The first answer after an outage may arrive just before placementTimeout, and P3 then needs another round trip.
+func TestFlowIsNotRefusedOnceItsSiteHasAnswered(t *testing.T) {
+	for outage := 3 * time.Second; outage < placementTimeout; outage += 2 * testTickInterval {
+		f := newFixture(t, 140*time.Millisecond)
+		f.SetEnabled(f.now, true)
+		f.isCutOff = true
+		f.runFor(3 * time.Second)
+		requestTime, decision := f.now, mesh.Decision{Reason: mesh.ReasonPending}
+		for decision.Reason == mesh.ReasonPending {
+			f.isCutOff = f.now.Sub(requestTime) < outage
+			f.runFor(testTickInterval)
+			decision = f.PlaceFlow(f.now, mesh.Destination{Site: measuredSite}, f.bulk, requestTime)
+		}
+		if decision.Path.Site != measuredSite && f.prober.FindPeer(measuredSite).IsReachable() {
+			t.Errorf("reason %v with an outage until %v after the request, expected a path to the site that has answered", decision.Reason, outage)
+		}
+	}
+}
+
 func TestOnlyAGatewayThatHearsNobodyForAWindowTakesAnUncheckedDefault(t *testing.T) {
 	for silence, expected := range map[time.Duration]mesh.Reason{
 		3 * time.Second: mesh.ReasonUnreachable, mesh.MaxMeasurementAge + time.Second: mesh.ReasonDefaultPath,
