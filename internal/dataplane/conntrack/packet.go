@@ -172,7 +172,8 @@ func (t *Table) describeOutbound(packet *Packet, key *mesh.ConnectionKey) (c con
 	c.setFlag(flagInDoubt, t.hasLostState(packet.Time))
 	c.isQuerying = !c.isOpened && (c.isTCP() || c.hasFlags(flagInDoubt) || toSecond(packet.Time) < t.takeoverEndSecond.Load() ||
 		isSharedAddress(packet.Routes, packet.Header.Tuple.Source.Addr()))
-	if !c.isQuerying {
+	// A service of another segment opens no flow. The query then only finds the group.
+	if !c.isQuerying || packet.Routes.IsSharedAddress(packet.Segment, packet.Header.Tuple.Destination.Addr()) {
 		c.initiator = mesh.InitiatorLocal
 	}
 	return c
