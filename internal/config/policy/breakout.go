@@ -38,8 +38,7 @@ func (s *Spec) validateBreakout() error {
 		return yamlfile.Errorf("match", "action breakout requires match; match: {} selects every flow")
 	}
 	for index, target := range s.BreakoutTargets {
-		isNonPublic := slices.ContainsFunc(NonPublicPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(target) })
-		if isNonPublic || !target.IsGlobalUnicast() || target.Zone() != "" || slices.Contains(s.BreakoutTargets[:index], target) {
+		if !IsPublicAddress(target) || !target.IsGlobalUnicast() || target.Zone() != "" || slices.Contains(s.BreakoutTargets[:index], target) {
 			return yamlfile.Errorf(yamlfile.IndexPath("breakout_targets", index), "target %v is not a public address, or is listed twice", target)
 		}
 		if index == MaxBreakoutTargetCount {
@@ -70,4 +69,9 @@ func (s *Set) HasBreakout() bool { return slices.ContainsFunc(s.policies, (*Poli
 // ListBreakoutPolicies returns, in match order, the policies that break out the flows that origin opens.
 func (s *Set) ListBreakoutPolicies(origin Origin) []*Policy {
 	return slices.DeleteFunc(slices.Clone(s.policies), func(entry *Policy) bool { return !entry.BreaksOut() || !entry.AppliesAt(origin) })
+}
+
+// IsPublicAddress reports whether address is outside NonPublicPrefixes.
+func IsPublicAddress(address netip.Addr) bool {
+	return !slices.ContainsFunc(NonPublicPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }

@@ -29,7 +29,11 @@ func (c *Controller) runDecisions(queue *nfqueue.Queue) {
 			verdicts.DropPacket(packet.ID)
 			return
 		}
-		switch decision := c.decideConnection(status, newKey(segment, header.Tuple), header.DSCP); {
+		var decision mesh.Decision
+		if !hasOrdinaryRoute(status.Config, segment, &header) {
+			decision = c.decideConnection(status, newKey(segment, header.Tuple), header.DSCP)
+		}
+		switch {
 		case decision.Path.Site == mesh.InternetSite:
 			verdicts.AcceptMarkedPacket(packet.ID, kernelfilter.SetUplinkMark(packet.Mark, decision.Path.Local))
 		case decision.Reason == mesh.ReasonPending:
@@ -41,6 +45,16 @@ func (c *Controller) runDecisions(queue *nfqueue.Queue) {
 	}
 	for queue.Read(time.Time{}, decidePacket) {
 	}
+}
+
+// hasOrdinaryRoute reports whether header continues a TCP connection that the kernel has forgotten, and that may work without breakout:
+// through a hub, or from a public address. Any other would stall, whereas after breaking out it continues or gets the server's reset.
+func hasOrdinaryRoute(active *config.Config, segment mesh.SegmentID, header *ippacket.Header) bool {
+	if header.Tuple.Protocol != policy.ProtocolTCP || header.IsOpening {
+		return false
+	}
+	_, hasMeshRoute := active.SegmentRoutes(segment).Lookup(header.Tuple.Destination.Addr())
+	return hasMeshRoute || segment == mesh.DefaultSegment && policy.IsPublicAddress(header.Tuple.Source.Addr())
 }
 
 // classifyConnection sets the policy of connection under active, and returns it.

@@ -3,6 +3,7 @@ package breakoutcontrol
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -16,7 +17,7 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
-// connectionFilter selects the kernel's connections that break out and must be forgotten, so that their next packet is a new candidate.
+// connectionFilter selects the kernel's connections to the Internet that must be forgotten, so that their next packet is a new candidate.
 type connectionFilter struct {
 	controller *Controller
 	status     *Status
@@ -24,10 +25,14 @@ type connectionFilter struct {
 
 // MatchConntrackFlow implements netlink.CustomConntrackFilter. An established TCP connection on a failed uplink stays, to get its reset.
 func (f *connectionFilter) MatchConntrackFlow(tracked *netlink.ConntrackFlow) bool {
-	segment, uplink, isBreakout := kernelfilter.ParseConnectionMark(tracked.Mark)
 	source, _ := netip.AddrFromSlice(tracked.Forward.SrcIP)
 	destination, isValid := netip.AddrFromSlice(tracked.Forward.DstIP)
-	if !isBreakout || !isValid {
+	segment, uplink, isBreakout := kernelfilter.ParseConnectionMark(tracked.Mark)
+	isOrdinary, isAnswered := kernelfilter.ParseOrdinaryMark(tracked.Mark)
+	if !isBreakout && !isOrdinary && tracked.Reverse.DstIP.Equal(tracked.Forward.SrcIP) {
+		segment, isOrdinary = mesh.DefaultSegment, f.needsMasquerading(source, destination)
+	}
+	if !isBreakout && !isOrdinary || !isValid {
 		return false
 	}
 	tuple := policy.FiveTuple{
@@ -40,6 +45,9 @@ func (f *connectionFilter) MatchConntrackFlow(tracked *netlink.ConntrackFlow) bo
 		})
 		return true
 	}
+	if isOrdinary {
+		return !isAnswered && f.mayBreakOut(segment, tuple)
+	}
 	state := f.status.Selection.States[uplink][breakout.GetFamily(destination)]
 	if tcp, isTCP := tracked.ProtoInfo.(*netlink.ProtoInfoTCP); isTCP {
 		if state == breakout.LinkFailed && tcp.State == nl.TCP_CONNTRACK_ESTABLISHED {
@@ -51,6 +59,24 @@ func (f *connectionFilter) MatchConntrackFlow(tracked *netlink.ConntrackFlow) bo
 		return tcp.State == nl.TCP_CONNTRACK_SYN_SENT && state != breakout.LinkUp
 	}
 	return state == breakout.LinkFailed
+}
+
+// needsMasquerading takes a connection without a mark or a NAT, which may be older than the default segment's breakout.
+// It reports whether that leads from a private address of the mesh to the Internet, and not through a hub.
+func (f *connectionFilter) needsMasquerading(source, destination netip.Addr) bool {
+	routes := f.status.Config.SegmentRoutes(mesh.DefaultSegment)
+	_, isFromMesh := routes.Lookup(source)
+	_, hasMeshRoute := routes.Lookup(destination)
+	isExcluded := slices.ContainsFunc(f.status.Excluded, func(prefix netip.Prefix) bool { return prefix.Contains(destination) })
+	return slices.Contains(f.status.Segments, mesh.DefaultSegment) && isFromMesh && !policy.IsPublicAddress(source) &&
+		!hasMeshRoute && !isExcluded && policy.IsPublicAddress(destination)
+}
+
+// mayBreakOut takes an ordinary connection without a reply, which may have begun while no uplink qualified or no gateway ran.
+// A policy may select it by a DSCP that the kernel has not recorded. So only TCP, which may be opening through another NAT, is classified.
+func (f *connectionFilter) mayBreakOut(segment mesh.SegmentID, tuple policy.FiveTuple) bool {
+	options := &f.controller.options
+	return tuple.Protocol != policy.ProtocolTCP || f.status.Config.ClassifyByNames(segment, options.Site, tuple, 0, options.Names).BreaksOut()
 }
 
 // endConnection forgets the connection with key, if it is known, and publishes the event that editEvent describes.

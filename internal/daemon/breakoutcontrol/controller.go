@@ -266,7 +266,8 @@ func (c *Controller) advanceLocked() {
 		err = cmp.Or(err, c.sendProbe(probe))
 	}
 	previous := c.status.Swap(&Status{*c.active, selection, now})
-	isSame := previous.Config == c.active.Config && previous.Plan.Uplinks == c.active.Plan.Uplinks && previous.Selection.States == selection.States
+	isSame := previous.Config == c.active.Config && previous.Plan.Uplinks == c.active.Plan.Uplinks && previous.Selection.States == selection.States &&
+		len(previous.Selection.Decisions) == len(selection.Decisions)
 	if isSame && (c.retryTime == 0 && err == nil || now < c.retryTime) {
 		return
 	}
@@ -276,7 +277,8 @@ func (c *Controller) advanceLocked() {
 		c.retryTime = 0
 	}
 	c.options.SetProblem(cmp.Or(err, c.checkUplinks()))
-	if previous.Config != c.active.Config && c.active.Config.HasDenials() || previous.Selection.States != selection.States {
+	if previous.Config != c.active.Config && c.active.Config.HasDenials() || previous.Selection.States != selection.States ||
+		len(previous.Selection.Decisions) < len(selection.Decisions) {
 		c.filter.Store(&connectionFilter{c, c.GetStatus()})
 		wakeup.Send(c.filterChanges)
 	}

@@ -16,7 +16,8 @@ import (
 
 // A connection that breaks out has its segment and its uplink in its conntrack mark, so it keeps both while no gateway runs.
 // This file marks the first packet of a connection to the Internet as a candidate, and routes, checks and masquerades those that
-// have an uplink. The process gives a candidate its uplink (breakout_table.go). Any other candidate is forwarded as usual.
+// have an uplink. The process gives a candidate its uplink (breakout_table.go). Any other connection is ordinary:
+// it follows the routes that it would without breakout.
 
 // BreakoutSpec describes Internet breakout. The zero value has none.
 type BreakoutSpec struct {
@@ -26,12 +27,16 @@ type BreakoutSpec struct {
 	Uplinks [mesh.MaxUplinks]string
 	// Excluded holds the public addresses of the mesh and of the LANs.
 	Excluded []netip.Prefix
+	// HasDenials drops the candidates that no process has judged.
+	HasDenials bool
 }
 
 // A conntrack mark has the segment in the bits of SegmentMarkMask, and one of these codes in the next four.
 const (
 	connectionCodeMask   uint32 = 0xf << connectionCodeShift
 	connectionCodeShift         = 16
+	answeredCode         uint32 = 0x8 << connectionCodeShift // is ordinary, and has had a reply
+	ordinaryCode         uint32 = 0xa << connectionCodeShift // has been judged, and has had no reply
 	candidateCode        uint32 = 0xb << connectionCodeShift
 	firstUplinkCode      uint32 = 0xc << connectionCodeShift // also the mask of the bits that all uplinks' codes have
 	breakoutZoneBase            = 0x6000
@@ -52,6 +57,11 @@ func getUplinkCode(uplink mesh.UplinkIndex) uint32 {
 func ParseConnectionMark(mark uint32) (_ mesh.SegmentID, _ mesh.UplinkIndex, isBreakout bool) {
 	uplink := mark & connectionCodeMask &^ firstUplinkCode >> connectionCodeShift
 	return mesh.SegmentID(mark >> segmentMarkShift), mesh.UplinkIndex(uplink), mark&firstUplinkCode == firstUplinkCode
+}
+
+// ParseOrdinaryMark reports whether a conntrack mark is that of a connection to the Internet without an uplink, and whether it has had a reply.
+func ParseOrdinaryMark(mark uint32) (isOrdinary, isAnswered bool) {
+	return mark&firstUplinkCode == answeredCode, mark&connectionCodeMask == answeredCode
 }
 
 func maskRegister(keptBits, addedBits uint32) expr.Any {
@@ -76,6 +86,7 @@ func matchConnectionUplink(uplink mesh.UplinkIndex) clause {
 
 var (
 	matchFirstPacket = matchConnectionBits(expr.CtKeySTATUS, connectionStatusSeen, 0)
+	matchCandidate   = matchConnectionBits(expr.CtKeyMARK, connectionCodeMask, candidateCode)
 	matchAnyUplink   = matchConnectionBits(expr.CtKeyMARK, firstUplinkCode, firstUplinkCode)
 )
 
@@ -110,7 +121,7 @@ func (b *rulesetBuilder) addBreakoutTracking(segment *Segment, chain *nftables.C
 	if !slices.Contains(b.spec.Breakout.Segments, segment.ID) {
 		return
 	}
-	setZone := b.addNamedChain(getBreakoutZoneChainName(segment.ID)) // addZoneRules fills it.
+	setZone := b.addZoneChain(getBreakoutZoneChainName(segment.ID))
 	fromDevice := matchInterface(expr.MetaKeyIIFNAME, mesh.GetSegmentDeviceName(segment.ID))
 	for f := range iterateFamilies {
 		b.addInterfaceRules(chain, expr.MetaKeyIIFNAME, segment.LANs, f.matchAddress(f.destinationOffset, b.internetSets[f]), goToChain(setZone))
@@ -134,7 +145,8 @@ func (b *rulesetBuilder) addBreakoutRouting(marking *nftables.Chain) {
 	for f := range iterateFamilies {
 		b.addRule(prerouting, matchFirstPacket, f.matchAddress(f.destinationOffset, b.internetSets[f]), goToChain(candidates))
 	}
-	b.addRule(candidates, matchTCPContinuation, acceptPacket) // Its connection has another way, which the kernel has forgotten.
+	matchUnanswered := matchConnectionBits(expr.CtKeyMARK, firstUplinkCode|ordinaryCode, ordinaryCode) // a candidate too
+	b.addRule(prerouting, matchUnanswered, matchDirection(expr.CtDirReply), setConnectionMark(connectionCodeMask, answeredCode))
 	b.addRule(candidates, matchLocalDestination, acceptPacket)
 	routing := b.addNamedChain("route_breakout")
 	for _, id := range b.spec.Breakout.Segments {
@@ -158,6 +170,9 @@ func (b *rulesetBuilder) addBreakoutRouting(marking *nftables.Chain) {
 func (b *rulesetBuilder) addBreakoutChecks() {
 	if len(b.spec.Breakout.Segments) == 0 {
 		return
+	}
+	if b.spec.Breakout.HasDenials {
+		b.addRule(b.forward, matchFirstPacket, matchCandidate, discardPacket)
 	}
 	addCheck := func(base *nftables.Chain, key expr.MetaKey, lanDirection, uplinkDirection byte) {
 		check, interfaces := b.addNamedChain(base.Name+"_breakout"), b.addNamedChain(base.Name+"_breakout_interfaces")

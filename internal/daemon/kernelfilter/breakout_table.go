@@ -49,10 +49,10 @@ func (t *BreakoutTable) Remove() {
 }
 
 func (b *rulesetBuilder) addBreakoutQueues() {
-	matchCandidate := matchConnectionBits(expr.CtKeyMARK, connectionCodeMask, candidateCode)
 	b.addRule(b.addChain("select", nftables.ChainHookPrerouting, priorityAfterDNAT+1), matchFirstPacket, matchCandidate, queuePacket(CandidateQueue))
 	selected, recording := b.addChain("selected", nftables.ChainHookPrerouting, priorityAfterDNAT+2), b.addNamedChain("record_uplink")
 	b.addRule(selected, matchFirstPacket, matchCandidate, goToChain(recording))
+	b.addRule(recording, setConnectionMark(connectionCodeMask, ordinaryCode))
 	// The last chain holds a packet only once every firewall has passed it.
 	forward, scheduling := b.addChain("schedule", nftables.ChainHookForward, priorityLast), b.addNamedChain("queue_by_uplink")
 	b.addRule(forward, matchAnyUplink, goToChain(scheduling))

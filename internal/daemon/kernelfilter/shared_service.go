@@ -68,7 +68,7 @@ func getZoneChainName(id mesh.SegmentID) string { return fmt.Sprint("zone_segmen
 // addSharedServiceTracking accepts, and so tracks, the packets of segment that belong to connections to a shared service.
 func (b *rulesetBuilder) addSharedServiceTracking(segment *Segment, chain *nftables.Chain) {
 	if len(segment.Imported) > 0 {
-		setZone := b.addNamedChain(getZoneChainName(segment.ID)) // addZoneRules fills it.
+		setZone := b.addZoneChain(getZoneChainName(segment.ID))
 		for f := range iterateFamilies {
 			imported := b.addSet(f, fmt.Sprint("imported_", segment.ID), segment.Imported)
 			b.addRule(chain, f.matchAddress(f.sourceOffset, imported), discardPacket)

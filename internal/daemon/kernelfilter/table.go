@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
-	"syscall"
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
@@ -30,8 +29,8 @@ type Table struct {
 	generation uint32
 	monitor    monitor
 
-	lockConn   *nftables.Conn  // owns lockedTable; nil before the first call of Lock
-	lockFile   syscall.RawConn // the socket of lockConn
+	lockConn   *nftables.Conn // owns lockedTable; nil before the first call of Lock
+	lockSocket *netlink.Conn  // of lockConn
 	lockedSpec *Spec
 }
 
@@ -72,7 +71,12 @@ func (t *Table) install(conn *nftables.Conn, spec Spec) error {
 	}
 	t.spec, t.generation = spec, current.ID+1
 	if zones := spec.listZoneChains(); len(zones) > 0 {
-		if err := addZoneRules(zones); err != nil {
+		socket, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
+		if err != nil {
+			return err
+		}
+		defer socket.Close()
+		if err := addZoneRules(socket, ownTable, zones); err != nil {
 			return err
 		}
 		t.generation++
@@ -95,16 +99,18 @@ func (t *Table) Lock(spec Spec) (err error) {
 		return nil
 	}
 	if t.lockConn == nil {
-		t.lockConn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(conn *netlink.Conn) (err error) {
+		t.lockConn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(conn *netlink.Conn) error {
 			// With an option, package nftables no longer fits the buffers to each batch. These are limits, and allocate nothing.
 			const bufferSize = 256 << 20
-			t.lockFile, err = conn.SyscallConn()
-			return errors.Join(err, conn.SetWriteBuffer(bufferSize), conn.SetReadBuffer(bufferSize))
+			t.lockSocket = conn
+			return errors.Join(conn.SetWriteBuffer(bufferSize), conn.SetReadBuffer(bufferSize))
 		}))
 	}
 	if err == nil {
 		replaceTable(t.lockConn, lockedTable, spec)
-		err = t.lockConn.Flush()
+		if err = t.lockConn.Flush(); err == nil {
+			err = addZoneRules(t.lockSocket, lockedTable, spec.listZoneChains())
+		}
 	}
 	if err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
 		return fmt.Errorf("install the nftables table inet %s: %w", lockedTable.Name, err)
@@ -117,8 +123,11 @@ func (t *Table) Lock(spec Spec) (err error) {
 func (t *Table) VisitLockDescriptor(visit func(descriptor uintptr)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.lockConn != nil {
-		_ = t.lockFile.Control(visit) // It fails only for a closed socket.
+	if t.lockConn == nil {
+		return
+	}
+	if socket, err := t.lockSocket.SyscallConn(); err == nil {
+		_ = socket.Control(visit) // It fails only for a closed socket.
 	}
 }
 

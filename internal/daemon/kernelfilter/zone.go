@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -25,24 +26,30 @@ func (s *SegmentSpec) listZoneChains() map[string]uint16 {
 	return zones
 }
 
-// addZoneRules adds "ct original zone set" to each chain of zones in ownTable, in one transaction.
-// Package nftables cannot encode the direction of a zone, so these rules follow the table. Until then no packet crosses.
-func addZoneRules(zones map[string]uint16) error {
-	conn, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
-	if err != nil {
-		return err
+// addZoneChain returns a chain that drops each packet until addZoneRules has run. Without its zone,
+// a packet would belong to the default segment's connection with the same tuple, or begin another one.
+func (b *rulesetBuilder) addZoneChain(name string) *nftables.Chain {
+	chain := b.addNamedChain(name)
+	b.addRule(chain, discardPacket)
+	return chain
+}
+
+// addZoneRules puts "ct original zone set" and "accept" first in each chain of zones in table, in one transaction.
+// Package nftables cannot encode the direction of a zone, so these rules follow the table.
+func addZoneRules(conn *netlink.Conn, table *nftables.Table, zones map[string]uint16) (err error) {
+	if len(zones) == 0 {
+		return nil
 	}
-	defer conn.Close()
 	batchHeader := binary.BigEndian.AppendUint16([]byte{unix.AF_UNSPEC, unix.NFNETLINK_V0}, unix.NFNL_SUBSYS_NFTABLES)
 	messages := []netlink.Message{{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batchHeader}}
 	for chainName, zone := range zones {
-		attributes, err := encodeZoneRule(chainName, zone)
+		attributes, err := encodeZoneRule(table, chainName, zone)
 		if err != nil {
 			return err
 		}
 		messages = append(messages, netlink.Message{
 			Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWRULE, Flags: netlink.Request | netlink.Create},
-			Data:   append([]byte{byte(ownTable.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
+			Data:   append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
 		})
 	}
 	messages[len(messages)-1].Header.Flags |= netlink.Acknowledge // An error of an earlier rule precedes this acknowledgement.
@@ -56,14 +63,18 @@ func addZoneRules(zones map[string]uint16) error {
 	return nil
 }
 
-func encodeZoneRule(chainName string, zone uint16) ([]byte, error) {
-	loadZone, err := expr.Marshal(byte(ownTable.Family), &expr.Immediate{Register: register, Data: binary.NativeEndian.AppendUint16(nil, zone)})
+func encodeZoneRule(table *nftables.Table, chainName string, zone uint16) ([]byte, error) {
+	loadZone, err := expr.Marshal(byte(table.Family), &expr.Immediate{Register: register, Data: binary.NativeEndian.AppendUint16(nil, zone)})
+	if err != nil {
+		return nil, err
+	}
+	accept, err := expr.Marshal(byte(table.Family), acceptPacket[0])
 	if err != nil {
 		return nil, err
 	}
 	rule := netlink.NewAttributeEncoder()
 	rule.ByteOrder = binary.BigEndian
-	rule.String(unix.NFTA_RULE_TABLE, ownTable.Name)
+	rule.String(unix.NFTA_RULE_TABLE, table.Name)
 	rule.String(unix.NFTA_RULE_CHAIN, chainName)
 	rule.Nested(unix.NFTA_RULE_EXPRESSIONS, func(list *netlink.AttributeEncoder) error {
 		list.Bytes(unix.NLA_F_NESTED|unix.NFTA_LIST_ELEM, loadZone)
@@ -77,6 +88,7 @@ func encodeZoneRule(chainName string, zone uint16) ([]byte, error) {
 			})
 			return nil
 		})
+		list.Bytes(unix.NLA_F_NESTED|unix.NFTA_LIST_ELEM, accept)
 		return nil
 	})
 	return rule.Encode()

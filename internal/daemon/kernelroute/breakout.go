@@ -54,7 +54,7 @@ func (p *segmentPlanner) addBreakout(guard *Guard) {
 	if p.breakout.Config == nil {
 		return
 	}
-	p.filter.Breakout.Excluded = p.listPublicMeshPrefixes(guard)
+	p.filter.Breakout.Excluded, p.filter.Breakout.HasDenials = p.listPublicMeshPrefixes(guard), p.config.Policies.HasDenials()
 	for index, entry := range p.config.Site(p.site).Uplinks {
 		markID := kernelfilter.GetUplinkMarkID(mesh.UplinkIndex(index))
 		table := newTableBuilder(getSegmentTable(markID))

@@ -12,13 +12,15 @@ import (
 // tracking them: their replies would otherwise reach the host itself, which would reset them.
 type Tracking struct {
 	BreakoutSegments []mesh.SegmentID `json:"breakout_segments,omitempty"`
+	// HasBreakoutDenials keeps kernelfilter.BreakoutSpec.HasDenials.
+	HasBreakoutDenials bool `json:"has_breakout_denials,omitempty"`
 	// SharedPrefixes holds the prefixes of the site's shared services by the segments of their clients.
 	SharedPrefixes map[mesh.SegmentID][]netip.Prefix `json:"shared_prefixes,omitempty"`
 }
 
 // describeTracking must follow buildPlan.
 func (p *segmentPlanner) describeTracking() Tracking {
-	tracking := Tracking{BreakoutSegments: p.filter.Breakout.Segments}
+	tracking := Tracking{BreakoutSegments: p.filter.Breakout.Segments, HasBreakoutDenials: p.filter.Breakout.HasDenials}
 	for _, segment := range p.segments {
 		for prefix, isImported := range segment.Imported {
 			if tracking.SharedPrefixes == nil {
@@ -34,6 +36,7 @@ func (p *segmentPlanner) describeTracking() Tracking {
 
 // retainTracking plans the rules that track the connections of tracking, without an uplink or a service that they could reach.
 func (p *segmentPlanner) retainTracking(tracking Tracking) {
+	p.filter.Breakout.HasDenials = tracking.HasBreakoutDenials
 	for _, id := range tracking.BreakoutSegments {
 		if id == mesh.DefaultSegment || p.findSegment(id) != nil {
 			p.filter.Breakout.Segments = append(p.filter.Breakout.Segments, id)
