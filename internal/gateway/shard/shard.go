@@ -201,6 +201,7 @@ func (s *Shard) startTick(now mesh.Time) {
 	for index := range s.set.utilizations {
 		s.estimator.SetUtilization(mesh.UplinkIndex(index), math.Float64frombits(s.set.utilizations[index].Load()))
 	}
+	s.estimator.SetHasManyPeers(s.set.options.Config.MayHaveManyPeers(s.set.options.Site))
 	s.rates.Tick(now)
 	s.requestLoads(now)
 	s.probes.StartTick(s.clock.startTick(now))

@@ -55,6 +55,9 @@ type Estimator struct {
 	starvationEndTime mesh.Time // until when some path may have a starvedQueue
 	nextExpiryTime    mesh.Time
 	scratch           []memberLoss
+
+	hasManyPeers bool
+	hostDelay    hostDelay
 }
 
 // uplinkGroups holds the groups of the direct paths on one local uplink.
@@ -109,6 +112,10 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 	if e.maxLossPercent > maxNoiseBound+backgroundLossPercent {
 		queueScore = lossyQueueScore
 	}
+	var hostDelayMs float64
+	if e.hasManyPeers {
+		hostDelayMs = e.hostDelay.update(e.uplinks[:])
+	}
 	e.hasFaults, e.hasLoss, e.siteLoss, e.trunkLoss, e.maxLossPercent = false, false, 0, 0, 0
 	for index := range e.uplinks {
 		groups := &e.uplinks[index]
@@ -118,8 +125,8 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 		e.updateLoss(now, groups)
 		groups.updateNoise(now)
 		e.poolSiblings(now, mesh.UplinkIndex(index))
-		groups.trunkQueue.update(now, queueScore)
-		groups.localQueue.update(now, queueScore)
+		groups.trunkQueue.update(now, queueScore, hostDelayMs)
+		groups.localQueue.update(now, queueScore, hostDelayMs)
 		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) ||
 			groups.dataQueue.isValid(now) || groups.loadDelayMs > 0
 	}

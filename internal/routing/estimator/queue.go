@@ -29,6 +29,19 @@ const (
 // histogram counts round trips by growth. Bin 0 has those below minQueueDelayMs.
 type histogram [binCount]int32
 
+func (h *histogram) addCounts(other *histogram) {
+	for bin, count := range other {
+		h[bin] += count
+	}
+}
+
+func (h *histogram) countSamples() (sampleCount int32) {
+	for _, count := range h {
+		sampleCount += count
+	}
+	return sampleCount
+}
+
 // queueGroup estimates by how much the queue of a shared link has grown: the median growth
 // of the paths that cross it. Unlike a mean, it ignores the delay of a minority of them.
 type queueGroup struct {
@@ -49,8 +62,8 @@ func (g *queueGroup) addGrowth(growthMs float64, oldestTime mesh.Time) {
 	}
 }
 
-// update recomputes the estimate as the highest lower bound over the runs of newest slots, and starts a new slot.
-func (g *queueGroup) update(now mesh.Time, score float64) {
+// update recomputes the estimate as the highest lower bound over the runs of newest slots, less hostDelayMs, and starts a new slot.
+func (g *queueGroup) update(now mesh.Time, score, hostDelayMs float64) {
 	g.estimate = groupEstimate{}
 	var total histogram
 	oldestTime := now
@@ -59,11 +72,9 @@ func (g *queueGroup) update(now mesh.Time, score float64) {
 		if now.Sub(g.slotTimes[index]) >= WindowDuration || g.slotTimes[index] == 0 {
 			continue
 		}
-		for bin, count := range g.slots[index] {
-			total[bin] += count
-		}
+		total.addCounts(&g.slots[index])
 		oldestTime = min(oldestTime, g.slotTimes[index])
-		if delayMs := total.boundMedian(score); delayMs > g.estimate.Lower {
+		if delayMs := total.boundMedian(score) - hostDelayMs; delayMs > g.estimate.Lower {
 			g.estimate = groupEstimate{Interval: Interval{delayMs, delayMs, delayMs}, oldestTime: oldestTime}
 		}
 	}
@@ -73,10 +84,7 @@ func (g *queueGroup) update(now mesh.Time, score float64) {
 
 // boundMedian returns a lower confidence bound of the median: the order statistic score standard deviations below the middle.
 func (h *histogram) boundMedian(score float64) (delayMs float64) {
-	var sampleCount int32
-	for _, count := range h {
-		sampleCount += count
-	}
+	sampleCount := h.countSamples()
 	rank := float64(sampleCount)/2 - score*math.Sqrt(float64(sampleCount))/2 - float64(h[0])
 	if rank <= 0 {
 		return 0

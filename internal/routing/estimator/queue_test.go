@@ -46,3 +46,40 @@ func TestStarvedClassOfOnePathCountsAsItsQueue(t *testing.T) {
 		t.Errorf("queue of %v ms, expected none after the window", links[0].Estimate(f.now).QueueDelayMs)
 	}
 }
+
+func TestHubDoesNotTakeItsOwnLatenessForAQueue(t *testing.T) {
+	const uplinkCount, hostDelay, queueDelay = 3, 15 * time.Millisecond, 30 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		hasManyPeers     bool
+		hostDelay        time.Duration
+		fullTrunks       mesh.UplinkSet
+		expectedGrowthMs [uplinkCount]float64
+	}{
+		"late hub":                   {true, hostDelay, 0, [...]float64{0, 0, 0}},
+		"late hub with a full trunk": {true, hostDelay, mesh.UplinkSet(0).With(1, true), [...]float64{0, 30, 0}},
+		"all trunks full":            {true, 0, mesh.AllUplinks, [...]float64{30, 30, 30}},
+		"branch":                     {false, hostDelay, 0, [...]float64{15, 15, 15}},
+	} {
+		f := newFixture(1)
+		f.SetHasManyPeers(testCase.hasManyPeers)
+		var addedDelays []time.Duration
+		for index := range 40 * uplinkCount {
+			path, region := mesh.Path{Site: mesh.SiteID(100 + index), Local: mesh.UplinkIndex(index % uplinkCount)}, localRegion+config.RegionID(index%4)
+			f.addLink(path, region, 20)
+			if addedDelays = append(addedDelays, testCase.hostDelay); region != localRegion && testCase.fullTrunks.Contains(path.Local) {
+				addedDelays[index] += queueDelay
+			}
+		}
+		f.runFor(mesh.MaxMeasurementAge)
+		for index, l := range f.links {
+			l.roundTrip += addedDelays[index]
+		}
+		f.runFor(time.Second)
+		for uplink, expectedMs := range testCase.expectedGrowthMs {
+			// The bins of the histogram are 41% wide.
+			if growthMs, _ := f.GetTrunkQueue(f.now, mesh.UplinkIndex(uplink)); growthMs < 0.7*expectedMs || growthMs > 1.4*expectedMs {
+				t.Errorf("%s: uplink %d has a growth of %.1f ms, expected about %v", name, uplink, growthMs, expectedMs)
+			}
+		}
+	}
+}
