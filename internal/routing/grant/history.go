@@ -38,11 +38,6 @@ func (h history) findSample(startTime mesh.Time) loadSample {
 	return h[min(h.findIndex(startTime), len(h)-1)]
 }
 
-// findMeasuredRate returns the load that queue reflects at now.
-func (h history) findMeasuredRate(now mesh.Time, queue *Queue) units.Rate {
-	return h.findSample(now.Add(-measurementLag - queue.Age)).rate
-}
-
 func (h history) findMinRate() units.Rate {
 	return slices.MinFunc(h, func(a, b loadSample) int { return cmp.Compare(a.rate, b.rate) }).rate
 }
