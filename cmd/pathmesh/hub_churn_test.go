@@ -82,7 +82,7 @@ func (h *hubBenchmark) setFlowRate(rate float64) {
 func (h *hubBenchmark) churnFlows(b *testing.B) {
 	h.setFlowRate(*hubFlowRate)
 	defer h.setFlowRate(0)
-	h.reportBindings(b, phaseDuration, phaseDuration)
+	h.reportBindings(b, phaseDuration, false)
 }
 
 // restartHubUnderChurn kills the hub once it holds the flows of a steady churn.
@@ -91,7 +91,7 @@ func (h *hubBenchmark) restartHubUnderChurn(b *testing.B) {
 	defer h.setFlowRate(0)
 	time.Sleep(churnFlowDuration)
 	h.restartHub(b)
-	h.reportBindings(b, phaseDuration-churnFlowDuration, -maxRestartTime)
+	h.reportBindings(b, phaseDuration-churnFlowDuration, true)
 }
 
 // failTrunkUnderChurn gives the hub many groups and flows, which stay, and then moves most of them.
@@ -114,20 +114,23 @@ func (h *hubBenchmark) failTrunkUnderChurn(b *testing.B) {
 		time.Sleep(churnFlowDuration)
 		h.failTrunk(b)
 	})
-	h.reportBindings(b, phaseDuration, 0)
+	h.reportBindings(b, phaseDuration, false)
 }
 
 // reportBindings reports how late a client of the hub's Flow API learns of new flows in the next duration.
-// No delay counts from before initialAge ago, which may be negative.
-func (h *hubBenchmark) reportBindings(b *testing.B, duration, initialAge time.Duration) {
+// The flows that exist at its start count only if hasRestarted, and then from maxRestartTime later.
+func (h *hubBenchmark) reportBindings(b *testing.B, duration time.Duration, hasRestarted bool) {
 	ctx, cancel := context.WithTimeout(b.Context(), duration)
 	defer cancel()
-	hubClient, startTime := client.New(h.hub.socketPath), clock.Read().Add(-initialAge)
+	hubClient, startTime := client.New(h.hub.socketPath), mesh.Time(0)
+	if hasRestarted {
+		startTime = clock.Read().Add(maxRestartTime)
+	}
 	defer hubClient.Close()
 	var delays []time.Duration
 	streamCount := 0
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-		stream, err := hubClient.OpenFlowStream(ctx, true)
+		stream, err := hubClient.OpenFlowStream(ctx, hasRestarted || streamCount > 0)
 		if err != nil { // The hub is starting.
 			continue
 		}
@@ -172,5 +175,5 @@ func (h *hubBenchmark) openBurst(b *testing.B) {
 		time.Sleep(time.Second + time.Second/8)
 		h.setFlowRate(0)
 	})
-	h.reportBindings(b, phaseDuration, phaseDuration)
+	h.reportBindings(b, phaseDuration, false)
 }
