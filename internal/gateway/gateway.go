@@ -100,6 +100,7 @@ type Gateway struct {
 	onEvent      func(Event)
 
 	tuning        Tuning
+	dataPlane     mesh.DataPlane     // may be nil
 	acceptsCopies bool               // the data plane does
 	rateLimiter   mesh.RateLimiter   // the data plane, if it is one
 	standbyCopier mesh.StandbyCopier // likewise
@@ -300,16 +301,27 @@ func (g *Gateway) SetServiceState(_ mesh.Time, service mesh.ServiceID, state mes
 // SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.
 // If dataPlane is a mesh.RateLimiter, it also receives rate limits. The threads of the shards call it concurrently.
 func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
-	for probes := range g.shards.Probes {
-		probes.SetDataPlane(dataPlane)
-	}
+	g.dataPlane = dataPlane
+	g.SetCountersStale(false)
 	g.attachRateLimiter(dataPlane)
-	g.capacities.SetDataPlane(dataPlane)
 	g.standbyCopier, _ = dataPlane.(mesh.StandbyCopier)
 	g.applyStandby()
 	g.lossRepairer, _ = dataPlane.(mesh.LossRepairer)
 	g.applyRepair()
 	g.copyMeter, _ = dataPlane.(mesh.CopyMeter)
+}
+
+// SetCountersStale sets whether the data plane's counters stand still. The gateway then measures with its probes alone.
+// Standbys, rate limits and repair continue, because a data plane is likeliest to be late during a failover, which needs them.
+func (g *Gateway) SetCountersStale(isStale bool) {
+	counters := g.dataPlane
+	if isStale {
+		counters = nil
+	}
+	for probes := range g.shards.Probes {
+		probes.SetDataPlane(counters)
+	}
+	g.capacities.SetDataPlane(counters)
 }
 
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {

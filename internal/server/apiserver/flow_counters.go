@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -38,7 +39,10 @@ type pathReading struct {
 type externalDataPlane struct {
 	hasForwarder bool // the core reads the built-in forwarder instead
 	wakeLoop     func()
-	attached     mesh.DataPlane // what the core has; only the loop's goroutine accesses it
+
+	// Only the loop's goroutine accesses these. They are what the core has.
+	attached mesh.DataPlane
+	isStale  bool
 
 	// mutex guards the reading. Each shard of a hub takes it thousands of times in a tick.
 	mutex    sync.RWMutex
@@ -185,39 +189,43 @@ func (d *externalDataPlane) removeSubscriber(subscriber *flowSubscriber) {
 
 // updateAttachment lets the core use the counts only while they are fresh. It runs on the loop's goroutine.
 func (d *externalDataPlane) updateAttachment(now mesh.Time, g *gateway.Gateway) {
-	defer d.flushRequests()
-	if next := d.selectAttachment(now); next != d.attached {
-		d.attached = next
+	defer d.flushRequests(g.Config())
+	next, isStale := d.selectAttachment(now)
+	if next != d.attached {
+		d.attached, d.isStale = next, false
 		g.SetDataPlane(next)
+	}
+	if isStale != d.isStale {
+		d.isStale = isStale
+		g.SetCountersStale(isStale)
 	}
 }
 
-func (d *externalDataPlane) flushRequests() {
+func (d *externalDataPlane) flushRequests(active *config.Config) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	d.requestMutex.Lock()
 	defer d.requestMutex.Unlock()
 	if d.reporter != nil && len(d.padding)+len(d.rateLimits)+len(d.standbys)+len(d.repairs) > 0 {
-		batch := d.reporter.getOpenBatch()
-		batch.padding, batch.rateLimits = append(batch.padding, d.padding...), append(batch.rateLimits, d.rateLimits...)
-		batch.standbys, batch.repairs = append(batch.standbys, d.standbys...), append(batch.repairs, d.repairs...)
+		d.reporter.publishPathRequests(&flowBatch{config: active, padding: d.padding, rateLimits: d.rateLimits, standbys: d.standbys, repairs: d.repairs})
 	}
 	d.padding, d.rateLimits, d.standbys, d.repairs = nil, nil, nil, nil
 }
 
-// selectAttachment returns nil unless the counts are fresh.
-func (d *externalDataPlane) selectAttachment(now mesh.Time) mesh.DataPlane {
+// selectAttachment returns nil unless a stream has completed a reading, and whether the latest one is too old.
+func (d *externalDataPlane) selectAttachment(now mesh.Time) (dataPlane mesh.DataPlane, isStale bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	isStale = now.Sub(d.readTime) > maxReadingAge
 	switch {
-	case d.readTime == 0 || now.Sub(d.readTime) > maxReadingAge:
-		return nil
+	case d.readTime == 0:
+		return nil, false
 	case d.reporter.supportsStandby && d.reporter.supportsRepair:
-		return externalLossRepairer{externalStandbyCopier{d}}
+		return externalLossRepairer{externalStandbyCopier{d}}, isStale
 	case d.reporter.supportsStandby:
-		return externalStandbyCopier{d}
+		return externalStandbyCopier{d}, isStale
 	}
-	return d
+	return d, isStale
 }
 
 // ReadCounters implements mesh.DataPlane.

@@ -57,8 +57,9 @@ func TestCountersKeepTheirValuesUntilTheNextReportOfTheirPath(t *testing.T) {
 		}
 	}
 	expiryTime := (reportTime + 1).Add(maxReadingAge)
-	if dataPlane.selectAttachment(expiryTime) == nil || dataPlane.selectAttachment(expiryTime+1) != nil {
-		t.Errorf("expected the reading to be fresh for exactly %v", maxReadingAge)
+	_, wasStale := dataPlane.selectAttachment(expiryTime)
+	if attached, isStale := dataPlane.selectAttachment(expiryTime + 1); wasStale || !isStale || attached == nil {
+		t.Errorf("expected the reading to be fresh for exactly %v, and the data plane to stay attached", maxReadingAge)
 	}
 }
 
@@ -103,8 +104,8 @@ func TestOnlyOneDataPlaneReports(t *testing.T) {
 		t.Errorf("error %v and %d paths after the first stream ended, expected none", err, dataPlane.readings.Len())
 	}
 	dataPlane.SendPadding(mesh.Path{Site: 1}, 10)
-	dataPlane.flushRequests()
-	if len(first.openBatches) != 0 || len(second.getOpenBatch().padding) != 1 {
+	dataPlane.flushRequests(nil)
+	if len(first.pathBatches) != 0 || len(second.takeBatch().padding) != 1 {
 		t.Error("expected the padding request on the second stream only")
 	}
 	dataPlane = &externalDataPlane{hasForwarder: true}

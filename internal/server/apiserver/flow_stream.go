@@ -101,8 +101,8 @@ func peekFirstRequest(stream flowStream) (supportsSecondPath bool, receive recei
 }
 
 func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, receive receiveFunc) error {
-	var execution sync.WaitGroup // of the previous request
-	defer execution.Wait()
+	queue := newCommandQueue(func(task loop.Task) { s.callWithBackpressure(ctx, subscriber, task) })
+	defer queue.waitUntilEmpty()
 	for ctx.Err() == nil {
 		request, err := receive()
 		if err != nil {
@@ -119,20 +119,17 @@ func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubsc
 			s.dataPlane.declareStandbySupport(subscriber)
 		}
 		task := s.prepareCommands(subscriber, commands)
-		execution.Wait()
+		if request.GetSupportsSecondPath() || request.GetIncludeExisting() {
+			queue.waitUntilEmpty()
+		}
 		if request.GetSupportsSecondPath() {
 			s.declareSecondPathSupport(ctx, subscriber)
 		}
 		if request.GetIncludeExisting() {
 			s.reportExistingFlows(ctx, subscriber)
 		}
-		if task == nil {
-			continue
-		}
-		if len(commands) >= minPipelinedCommandCount {
-			execution.Go(func() { s.callWithBackpressure(ctx, subscriber, task) })
-		} else {
-			s.callWithBackpressure(ctx, subscriber, task)
+		if task != nil {
+			queue.runTask(task, request, len(commands) >= minPipelinedCommandCount || subscriber.backlog.Load() > backpressureBacklog)
 		}
 	}
 	return ctx.Err()
@@ -147,6 +144,7 @@ func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pa
 	for index, command := range commands {
 		if report := command.GetReportCounters(); report != nil {
 			reportErrors[index] = s.dataPlane.handleReport(clock.Read(), subscriber, report)
+			report.Paths = nil // A queued request must not retain them.
 			needsCore = needsCore || reportErrors[index] != nil
 		} else {
 			tuples[index], needsCore = parseRequestTuple(command.GetOpen()), true

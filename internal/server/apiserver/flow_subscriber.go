@@ -71,6 +71,8 @@ type flowSubscriber struct {
 
 	mutex        sync.Mutex
 	readyBatches []*flowBatch
+	// pathBatches hold only requests for paths, and overtake readyBatches: a standby must not wait behind the moves of a failover.
+	pathBatches []*flowBatch
 }
 
 type subscriptionOptions struct {
@@ -116,7 +118,7 @@ func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
 func (s *flowSubscriber) discardBatches() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.openBatches, s.readyBatches = nil, nil
+	s.openBatches, s.readyBatches, s.pathBatches = nil, nil, nil
 }
 
 func (s *flowService) dispatchEvent(event flow.Event) {
@@ -209,16 +211,33 @@ func (s *flowSubscriber) publishBatches(active *config.Config) {
 	wakeup.Send(s.readable)
 }
 
+// publishPathRequests makes batch ready, ahead of the events.
+func (s *flowSubscriber) publishPathRequests(batch *flowBatch) {
+	if s.isEvicted {
+		return
+	}
+	s.backlog.Add(batch.getWeight())
+	s.publishedBacklog += batch.getWeight()
+	s.mutex.Lock()
+	s.pathBatches = append(s.pathBatches, batch)
+	s.mutex.Unlock()
+	wakeup.Send(s.readable)
+}
+
 // takeBatch merges as many of the oldest ready batches as fit in one response, or returns nil. A busy loop
 // completes many wake-ups for each turn that the sender gets, so one response per wake-up would fall ever further behind.
 func (s *flowSubscriber) takeBatch() *flowBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.readyBatches) == 0 {
+	queue := &s.pathBatches
+	if len(*queue) == 0 {
+		queue = &s.readyBatches
+	}
+	if len(*queue) == 0 {
 		return nil
 	}
-	batch, takenCount := s.readyBatches[0], 1
-	for _, next := range s.readyBatches[1:] {
+	batch, takenCount := (*queue)[0], 1
+	for _, next := range (*queue)[1:] {
 		if next.config != batch.config || batch.getWeight()+next.getWeight() > eventsPerResponse {
 			break
 		}
@@ -229,8 +248,8 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 		takenCount++
 	}
 	s.backlog.Add(int64(1 - takenCount))
-	clear(s.readyBatches[:takenCount])
-	s.readyBatches = s.readyBatches[takenCount:]
+	clear((*queue)[:takenCount])
+	*queue = (*queue)[takenCount:]
 	return batch
 }
 

@@ -24,3 +24,16 @@ func TestUnsentWakeupsOfOneVersionShareAResponse(t *testing.T) {
 		t.Errorf("backlog %d after the last batch, expected none", backlog)
 	}
 }
+
+func TestStandbyOvertakesUnsentEvents(t *testing.T) {
+	subscriber, active := &flowSubscriber{}, &config.Config{Version: 1}
+	for range 3 * eventsPerResponse {
+		subscriber.addNotification(flowNotification{})
+	}
+	subscriber.publishBatches(active)
+	dataPlane := &externalDataPlane{reporter: subscriber, standbys: make([]pathStandbys, 1)}
+	dataPlane.flushRequests(active)
+	if batch := subscriber.takeBatch(); len(batch.standbys) != 1 || len(batch.notifications) != 0 {
+		t.Errorf("the first response has %d standbys and %d events, expected 1 and 0", len(batch.standbys), len(batch.notifications))
+	}
+}
