@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,7 +39,9 @@ const (
 	maxOwnerSearchCount = 4
 )
 
-type contactState struct {
+// contactor polls and searches for the silent sites that flows depend on. It changes no group and no flow.
+type contactor struct {
+	*environment
 	random              *rand.Rand
 	startTime, pollTime mesh.Time
 
@@ -53,123 +56,150 @@ type contactState struct {
 	querySearches              map[mesh.SiteID]querySearch
 }
 
-func newContactState(now mesh.Time, random rand.Source) contactState {
-	return contactState{
-		random: rand.New(random), startTime: now, searchTime: now, querySearches: make(map[mesh.SiteID]querySearch),
+func newContactor(now mesh.Time, shared *environment) contactor {
+	return contactor{
+		environment: shared, random: rand.New(shared.options.Random), startTime: now, searchTime: now, querySearches: make(map[mesh.SiteID]querySearch),
 		isDestination: make(map[mesh.SiteID]bool), isOwnerPath: make(map[mesh.Path]bool),
 	}
 }
 
-func (c *contactState) addDestination(site mesh.SiteID) {
+func (c *contactor) addDestination(site mesh.SiteID) {
 	if !c.isDestination[site] {
 		c.isDestination[site], c.destinations = true, append(c.destinations, site)
 	}
 }
 
-func (c *contactState) addFormerOwner(path mesh.Path) {
+func (c *contactor) addFormerOwner(path mesh.Path) {
 	if !c.isOwnerPath[path] {
 		c.isOwnerPath[path], c.ownerPaths = true, append(c.ownerPaths, path)
 	}
 }
 
-func (t *Table) contactSilentSites(now mesh.Time) {
-	if now >= t.contacts.pollTime {
-		t.contacts.pollTime = now.Add(pollInterval)
-		t.pollDestinations(now)
-		t.pollFormerOwners(now)
+func (c *contactor) contactSilentSites(now mesh.Time) {
+	if now >= c.pollTime {
+		c.pollTime = now.Add(pollInterval)
+		c.pollDestinations(now)
+		c.pollFormerOwners(now)
 	}
-	if t.forwarder != nil && now >= t.contacts.searchStepTime {
-		t.contacts.searchStepTime = now.Add(ownerSearchStep)
-		t.searchSilentOwners(now)
-		t.continueQuerySearches(now)
+	if c.forwarder != nil && now >= c.searchStepTime {
+		c.searchStepTime = now.Add(ownerSearchStep)
+		c.searchSilentOwners(now)
+		c.continueQuerySearches(now)
 	}
 }
 
 // pollDestinations polls each site without a live path on the paths of the owned flows. P6's second runs from the recovery of any of them.
-func (t *Table) pollDestinations(now mesh.Time) {
-	t.contacts.destinations = slices.DeleteFunc(t.contacts.destinations, func(site mesh.SiteID) bool {
-		if t.isSiteLive(now, site) {
+func (c *contactor) pollDestinations(now mesh.Time) {
+	c.destinations = slices.DeleteFunc(c.destinations, func(site mesh.SiteID) bool {
+		if c.isSiteLive(now, site) {
 			return false
 		}
 		paths := make([]mesh.Path, 0, mesh.MaxUplinks*mesh.MaxUplinks)
-		for _, base := range t.groups.ListSiteGroups(site) {
+		for _, base := range c.groups.ListSiteGroups(site) {
 			if group := getGroup(base); group != nil && group.isSelected && !slices.Contains(paths, group.Path) {
 				paths = append(paths, group.Path)
-				t.groups.SendPoll(now, group.Path, mesh.Routine)
+				c.groups.SendPoll(now, group.Path, mesh.Routine)
 			}
 		}
 		if len(paths) == 0 {
-			delete(t.contacts.isDestination, site)
+			delete(c.isDestination, site)
 		}
 		return len(paths) == 0
 	})
 }
 
-func (t *Table) pollFormerOwners(now mesh.Time) {
-	c, uptime := &t.contacts, now.Sub(t.contacts.startTime)
-	if t.options.HasLostState && !c.hasSwept && uptime >= sweepDelay {
+func (c *contactor) pollFormerOwners(now mesh.Time) {
+	uptime := now.Sub(c.startTime)
+	if c.options.HasLostState && !c.hasSwept && uptime >= sweepDelay {
 		c.hasSwept = true
-		t.assumeAllOwners()
+		c.assumeAllOwners()
 	}
-	c.ownerPaths = slices.DeleteFunc(c.ownerPaths, func(path mesh.Path) bool { return uptime >= contactDuration || t.options.HasSession(path.Site) })
+	c.ownerPaths = slices.DeleteFunc(c.ownerPaths, func(path mesh.Path) bool { return uptime >= contactDuration || c.options.HasSession(path.Site) })
 	if len(c.ownerPaths) > maxImmediateContacts && uptime < hubContactDelay {
 		return
 	}
 	for _, path := range c.ownerPaths {
-		if t.config.HasPath(t.options.Site, path) {
-			t.groups.SendPoll(now, path, mesh.Urgent)
+		if c.config.HasPath(c.options.Site, path) {
+			c.groups.SendPoll(now, path, mesh.Urgent)
 		}
 	}
 }
 
 // assumeAllOwners makes every site a former owner, on every tunnel, if the mesh is small and no site has answered since the start.
-func (t *Table) assumeAllOwners() {
-	local := t.config.Site(t.options.Site)
-	if local == nil || t.config.SiteCount() > maxSweptSites {
+func (c *contactor) assumeAllOwners() {
+	local := c.config.Site(c.options.Site)
+	if local == nil || c.config.SiteCount() > maxSweptSites {
 		return
 	}
-	for site := range t.config.InstalledSites() {
-		if site != local && t.options.HasSession(site.ID) {
+	for site := range c.config.InstalledSites() {
+		if site != local && c.options.HasSession(site.ID) {
 			return
 		}
 	}
-	for site := range t.config.InstalledSites() {
+	for site := range c.config.InstalledSites() {
 		for index := range len(local.Uplinks) * len(site.Uplinks) {
 			path := mesh.Path{Site: site.ID, Local: mesh.UplinkIndex(index / len(site.Uplinks)), Remote: mesh.UplinkIndex(index % len(site.Uplinks))}
-			if site != local && t.config.HasPath(local.ID, path) {
-				t.contacts.addFormerOwner(path)
+			if site != local && c.config.HasPath(local.ID, path) {
+				c.addFormerOwner(path)
 			}
 		}
 	}
 }
 
-func (t *Table) searchSilentOwners(now mesh.Time) {
-	c := &t.contacts
+func (c *contactor) searchSilentOwners(now mesh.Time) {
 	if now.Sub(c.searchTime) >= ownerSearchInterval {
-		c.searchTime, c.searchedOwners = now, t.listSilentOwners(now)
+		c.searchTime, c.searchedOwners = now, c.listSilentOwners(now)
 	}
 	c.searchedOwners = slices.DeleteFunc(c.searchedOwners, func(site mesh.SiteID) bool {
-		return now.Sub(c.searchTime) >= ownerSearchDuration || t.config.Site(site) == nil || t.isSiteLive(now, site)
+		return now.Sub(c.searchTime) >= ownerSearchDuration || c.config.Site(site) == nil || c.isSiteLive(now, site)
 	})
 	for _, site := range c.searchedOwners {
-		t.searchSite(now, site, c.searchTime)
+		c.searchSite(now, site, c.searchTime)
 	}
 }
 
 // listSilentOwners returns up to maxOwnerSearchCount random sites that have mirrors here and no live path.
-func (t *Table) listSilentOwners(now mesh.Time) (sites []mesh.SiteID) {
-	for site := range t.config.InstalledSites() {
-		if len(t.groups.ListSiteGroups(site.ID)) > 0 && !t.contacts.isDestination[site.ID] && !t.isSiteLive(now, site.ID) {
+func (c *contactor) listSilentOwners(now mesh.Time) (sites []mesh.SiteID) {
+	for site := range c.config.InstalledSites() {
+		if len(c.groups.ListSiteGroups(site.ID)) > 0 && !c.isDestination[site.ID] && !c.isSiteLive(now, site.ID) {
 			sites = append(sites, site.ID)
 		}
 	}
-	t.contacts.random.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
+	c.random.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
 	return sites[:min(len(sites), maxOwnerSearchCount)]
 }
 
 // searchSite makes the selector look for any path to site, as for a flow that has waited since startTime.
-func (t *Table) searchSite(now mesh.Time, site mesh.SiteID, startTime mesh.Time) {
-	anyPath := *t.config.Policies.Default()
+func (c *contactor) searchSite(now mesh.Time, site mesh.SiteID, startTime mesh.Time) {
+	anyPath := *c.config.Policies.Default()
 	anyPath.Transports, anyPath.AllowRelay = policy.AllTransports, true
-	t.options.Selector.PlaceFlow(now, mesh.Destination{Site: site}, &anyPath, startTime)
+	c.options.Selector.PlaceFlow(now, mesh.Destination{Site: site}, &anyPath, startTime)
+}
+
+// querySearch is the search for a path to a site that the forwarder's queries need.
+type querySearch struct{ startTime, endTime mesh.Time }
+
+// searchQueriedSite has site searched for duration unless it is live, and returns for how long that has been in vain.
+func (c *contactor) searchQueriedSite(now mesh.Time, site mesh.SiteID, duration time.Duration) (silence time.Duration) {
+	if c.isSiteLive(now, site) {
+		return 0
+	}
+	search, exists := c.querySearches[site]
+	if !exists {
+		search.startTime = now
+		c.searchSite(now, site, now)
+	}
+	search.endTime = now.Add(duration)
+	c.querySearches[site] = search
+	return now.Sub(search.startTime)
+}
+
+func (c *contactor) continueQuerySearches(now mesh.Time) {
+	for _, site := range slices.Sorted(maps.Keys(c.querySearches)) {
+		if search := c.querySearches[site]; now >= search.endTime || c.config.Site(site) == nil || c.isSiteLive(now, site) {
+			delete(c.querySearches, site)
+		} else {
+			c.searchSite(now, site, search.startTime)
+		}
+	}
 }

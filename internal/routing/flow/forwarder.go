@@ -3,6 +3,9 @@ package flow
 import (
 	"hash/maphash"
 	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
@@ -176,4 +179,28 @@ func (t *Table) VisitSilentFlows(visit func(*Group)) {
 			return true
 		})
 	}
+}
+
+// minQueryTimeout covers a handshake, a search for a path and several transmissions.
+const minQueryTimeout = 3 * time.Second
+
+// QueryConnection is pathgroup.Table.QueryTuple for a connection of the forwarder, and searches a path to each site that has none.
+// service is nil unless sites are those of one. A site that such a search has not reached for the failover delay is not asked,
+// so that only the first connections wait for it.
+func (t *Table) QueryConnection(now mesh.Time, key mesh.ConnectionKey, sites []mesh.SiteID, service *config.Service) {
+	timeout := minQueryTimeout
+	if service != nil {
+		timeout = max(timeout, service.FailoverDelay)
+	}
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool {
+		return site == t.options.Site || t.config.Site(site) == nil || len(sites) > 1 && !t.config.Site(site).IsInstalled()
+	})
+	awaited := slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool {
+		silence := t.contacts.searchQueriedSite(now, site, timeout)
+		return service != nil && silence >= max(service.FailoverDelay, time.Second)
+	})
+	if len(awaited) == 0 {
+		awaited = sites
+	}
+	t.groups.QueryTuple(now, key, awaited, timeout)
 }

@@ -121,7 +121,7 @@ func (t *Table) awaitsSite(now mesh.Time, site mesh.SiteID, flow *Flow, decision
 		return false
 	}
 	if !t.isSiteLive(now, site) {
-		t.searchSite(now, site, silenceTime)
+		t.contacts.searchSite(now, site, silenceTime)
 	}
 	return true
 }

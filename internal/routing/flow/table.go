@@ -2,7 +2,7 @@
 //
 // A flow that a client opens waits in a pending queue until the selector has a path for it (open.go, pending.go), and then becomes
 // a member of a group of package pathgroup, which signals, moves and stores it. This package adds what only single flows have:
-// IDs, leases (lease.go), denials (denial.go) and events, into which it expands the changes of their groups (expand.go).
+// IDs, leases (lease.go), denials (denial.go) and events, into which it expands the changes of their groups (expand.go, change.go).
 // After a reboot, an open with a tuple first asks the remote sites for the flow's group (restore.go).
 //
 // The flows of the built-in forwarder are no members, and cause no events here. The table places their classes and lists them (forwarder.go).
@@ -69,12 +69,17 @@ type Options struct {
 	MaxFlows int
 }
 
+// environment is what the parts of a Table share. Only the Table sets its fields.
+type environment struct {
+	options   Options
+	config    *rib.Table // of the default segment
+	groups    *pathgroup.Table
+	forwarder Forwarder // nil without one
+}
+
 // Table is the flow table of one gateway. It is not safe for concurrent use.
 type Table struct {
-	options       Options
-	config        *rib.Table // of the default segment
-	groups        *pathgroup.Table
-	forwarder     Forwarder // nil without one
+	environment
 	isProvisional bool
 	isCatchingUp  bool
 	catchUpTime   mesh.Time // when isCatchingUp last changed
@@ -85,7 +90,7 @@ type Table struct {
 	pending  pendingFlows
 	changes  changeQueue
 	arrivals []arrival
-	contacts contactState
+	contacts contactor
 	leases   leaseState
 	services serviceAliases
 
@@ -100,10 +105,11 @@ func NewTable(now mesh.Time, options Options) *Table {
 		options.MaxFlows = DefaultMaxFlows
 	}
 	t := &Table{
-		options: options, config: options.GetRoutes(mesh.DefaultSegment), deadline: mesh.Never,
-		pending: newPendingFlows(), changes: changeQueue{budget: workLimit}, contacts: newContactState(now, options.Random),
+		environment: environment{options: options, config: options.GetRoutes(mesh.DefaultSegment)}, deadline: mesh.Never,
+		pending: newPendingFlows(), changes: changeQueue{budget: workLimit},
 		leases: leaseState{clients: make(map[ClientID]bool)}, firstQueryTimes: make(map[mesh.SiteID]mesh.Time),
 	}
+	t.contacts = newContactor(now, &t.environment)
 	t.groups = pathgroup.NewTable(now, pathgroup.Options{
 		Site: options.Site, Config: t.config.Config, Random: options.Random, Prober: options.Selector, Sender: options.Sender,
 		Memory: options.Memory, HasLostState: options.HasLostState, MaxMembers: options.MaxFlows,
@@ -135,7 +141,7 @@ func (t *Table) Advance(now mesh.Time) {
 	if now >= t.leases.sweepTime {
 		t.sweepFlows(now)
 	}
-	t.contactSilentSites(now)
+	t.contacts.contactSilentSites(now)
 	t.groups.Advance(now)
 	t.continueChanges()
 	t.deadline = mesh.Never
@@ -248,8 +254,8 @@ func (t *Table) Scan(cursor int, visit func(*Flow) bool) int {
 	return cursor
 }
 
-func (t *Table) isSiteLive(now mesh.Time, site mesh.SiteID) bool {
-	_, _, isLive := t.options.Selector.SelectControlPath(now, site, 0)
+func (e *environment) isSiteLive(now mesh.Time, site mesh.SiteID) bool {
+	_, _, isLive := e.options.Selector.SelectControlPath(now, site, 0)
 	return isLive
 }
 

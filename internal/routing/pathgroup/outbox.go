@@ -56,39 +56,6 @@ const (
 	processNonceMask  = 1<<24 - 1
 )
 
-// item is something whose current state a remote site must get.
-type item interface {
-	getDelivery() *delivery
-	// fillRecord returns false if the item no longer concerns site.
-	fillRecord(site mesh.SiteID, record *wire.GroupRecord) bool
-}
-
-// delivery is the state of an item in the outbox.
-type delivery struct {
-	revision, ackedRevision uint32
-	queuedSite              mesh.SiteID // 0 unless the item is in that site's queue
-}
-
-func (d *delivery) getDelivery() *delivery { return d }
-
-func (d *delivery) isAcknowledged() bool { return d.ackedRevision == d.revision }
-
-// notice is an item that reports the end of a group or member.
-type notice struct {
-	delivery
-	kind        wire.GroupRecordKind
-	label       mesh.GroupLabel
-	memberID    MemberID
-	isTableFull bool
-	isObsolete  func() bool // optional
-}
-
-// fillRecord implements item.
-func (n *notice) fillRecord(_ mesh.SiteID, record *wire.GroupRecord) bool {
-	record.Kind, record.Label, record.MemberID, record.IsTableFull = n.kind, n.label, uint64(n.memberID), n.isTableFull
-	return n.isObsolete == nil || !n.isObsolete()
-}
-
 // outbox transmits items until they are acknowledged.
 type outbox struct {
 	prober       Prober
@@ -100,64 +67,6 @@ type outbox struct {
 	lastSequence uint64
 	writer       wire.GroupWriter
 	record       wire.GroupRecord
-}
-
-// peer is the outbox's state for one remote site.
-type peer struct {
-	site     mesh.SiteID
-	isActive bool
-	// queues holds the groups and mirrors first, so that no number of members delays a failover, and a join follows its group.
-	queues    [2][]item
-	urgency   mesh.Urgency // the highest of the queued items
-	flushTime mesh.Time    // mesh.Never while the queues are empty
-	// avoidsPreferred is true once preferredPath is suspect.
-	avoidsPreferred bool
-	preferredPath   mesh.Path
-	arrivalPath     mesh.Path    // of the last message from the site
-	updates         []sentUpdate // in order of sendTime
-	inFlightCount   int          // of the updates that have not timed out
-	attempt         int          // consecutive timeouts
-	silenceTime     mesh.Time    // of the first update after the last acknowledgement, or 0
-	extraWindow     int          // added to sendWindow
-	hasTimedOut     bool         // since the queues were last empty
-	backlog         backlog
-}
-
-// backlog is the time for which the newest acknowledged update waited at the remote site.
-type backlog struct {
-	duration   time.Duration
-	sequence   uint64
-	expiryTime mesh.Time
-}
-
-func (b *backlog) recordAck(now mesh.Time, ack *wire.GroupMessage, urgency mesh.Urgency) {
-	if ack.Sequence <= b.sequence {
-		return
-	}
-	*b = backlog{duration: ack.QueueTime, sequence: ack.Sequence, expiryTime: now.Add(backlogLifetime)}
-	if urgency == mesh.Routine { // It waits for a tick at an idle site too.
-		b.duration = max(0, b.duration-routineMargin/2)
-	}
-}
-
-func (b *backlog) getMargin(now mesh.Time) time.Duration {
-	if now >= b.expiryTime {
-		return 0
-	}
-	return min(2*b.duration, maxBacklogMargin)
-}
-
-type sentUpdate struct {
-	sequence uint64
-	sendTime mesh.Time
-	deadline mesh.Time // mesh.Never once it has timed out
-	urgency  mesh.Urgency
-	items    []sentItem // in record order
-}
-
-type sentItem struct {
-	item
-	revision uint32
 }
 
 func newOutbox(options *Options, processNonce uint32) outbox {
@@ -198,40 +107,9 @@ func (o *outbox) enqueueItem(p *peer, queued item, urgency mesh.Urgency, flushTi
 	o.schedulePeer(p, p.flushTime)
 }
 
-func (p *peer) expediteTimeouts(deadline mesh.Time) {
-	for index := range p.updates {
-		if update := &p.updates[index]; update.deadline != mesh.Never {
-			update.deadline = min(update.deadline, deadline)
-		}
-	}
-}
-
 func (o *outbox) schedulePeer(p *peer, serviceTime mesh.Time) {
 	if o.serviceTime = min(o.serviceTime, serviceTime); !p.isActive {
 		p.isActive, o.activePeers = true, append(o.activePeers, p)
-	}
-}
-
-// preferPath makes path the first to be tried for its site, which must have queued items.
-func (o *outbox) preferPath(path mesh.Path) {
-	p := o.peers[path.Site]
-	p.preferredPath, p.avoidsPreferred, p.attempt = path, false, 0
-}
-
-// suggestPath is preferPath for a routine change, which does not end the long timeouts of a silent site.
-func (o *outbox) suggestPath(path mesh.Path) {
-	attempt := o.peers[path.Site].attempt
-	o.preferPath(path)
-	o.peers[path.Site].attempt = attempt
-}
-
-// recordArrival notes a message on path. After a restart or an outage, that may be the only path known to deliver.
-func (o *outbox) recordArrival(now mesh.Time, path mesh.Path) {
-	if p := o.peers[path.Site]; p != nil {
-		if p.arrivalPath = path; p.attempt >= lossAttempt && p.preferredPath != path {
-			p.preferredPath, p.avoidsPreferred = path, false
-			o.retryNow(now, path.Site)
-		}
 	}
 }
 
@@ -242,14 +120,6 @@ func (o *outbox) retryNow(now mesh.Time, site mesh.SiteID) {
 		p.expediteTimeouts(now)
 		o.schedulePeer(p, now)
 		o.urgentTime = min(o.urgentTime, now)
-	}
-}
-
-// AvoidPath reports that path is suspect. The records that have taken it, such as those of its newest flows, take another at once.
-func (t *Table) AvoidPath(now mesh.Time, path mesh.Path) {
-	if p := t.outbox.peers[path.Site]; p != nil && p.preferredPath == path && !p.avoidsPreferred {
-		p.avoidsPreferred = true
-		t.outbox.retryNow(now, path.Site)
 	}
 }
 
@@ -274,31 +144,6 @@ func (o *outbox) transmit(now mesh.Time) {
 		return !p.isActive
 	})
 	o.serviceTime = nextTime
-}
-
-func (p *peer) isWindowOpen() bool {
-	return p.inFlightCount < lossWindow || p.attempt < lossAttempt && p.inFlightCount < sendWindow+p.extraWindow
-}
-
-// growWindow handles the acknowledgement of an update that has not timed out. isOldest is false if an earlier one may be lost.
-func (p *peer) growWindow(isOldest bool) {
-	switch hasQueuedItems := p.flushTime != mesh.Never; {
-	case !hasQueuedItems && p.inFlightCount == 0:
-		p.extraWindow, p.hasTimedOut = 0, false
-	case hasQueuedItems && isOldest && !p.hasTimedOut:
-		p.extraWindow += windowIncrement
-	}
-}
-
-func (p *peer) getServiceTime() mesh.Time {
-	serviceTime := mesh.Never
-	if p.isWindowOpen() {
-		serviceTime = p.flushTime
-	}
-	for index := range p.updates {
-		serviceTime = min(serviceTime, p.updates[index].deadline)
-	}
-	return serviceTime
 }
 
 func (o *outbox) handleTimeouts(now mesh.Time, p *peer) {
@@ -370,29 +215,6 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	}
 }
 
-func (o *outbox) hasLivePath(now mesh.Time, site mesh.SiteID) bool {
-	_, _, isLive := o.prober.SelectControlPath(now, site, 0)
-	return isLive
-}
-
-// listOtherPaths returns up to maxExtraPathCount paths of the owned groups and members in items, other than sentPath.
-// P6 counts from the time at which a flow's own path delivers, and the preferred path is that of only one group.
-func listOtherPaths(items []sentItem, sentPath mesh.Path) (paths []mesh.Path) {
-	for _, sent := range items {
-		group, _ := sent.item.(*Group)
-		if member, isMember := sent.item.(*Member); isMember {
-			group = member.group
-		}
-		if group == nil || !group.IsOwned || len(paths) == maxExtraPathCount {
-			continue
-		}
-		if path := group.Paths.Primary; path != sentPath && !slices.Contains(paths, path) {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
-
 func (o *outbox) appendRecords(p *peer) (items []sentItem) {
 	queryCount := 0
 	for index := range p.queues {
@@ -415,27 +237,6 @@ func (o *outbox) appendRecords(p *peer) (items []sentItem) {
 		}
 	}
 	return items
-}
-
-// selectPath alternates between the path of the last decision, which P6 relies on, and the live paths, because that one may have died since.
-func (o *outbox) selectPath(now mesh.Time, p *peer, urgency mesh.Urgency) (path mesh.Path, timeout time.Duration) {
-	path, roundTrip, isLive := o.prober.SelectControlPath(now, p.site, p.attempt/2)
-	if !isLive {
-		path = p.arrivalPath
-	}
-	if path.Site == 0 || p.attempt%2 == 0 && p.preferredPath.Site != 0 && !p.avoidsPreferred {
-		path = p.preferredPath
-	}
-	switch {
-	case !isLive && urgency == mesh.Routine:
-		p.attempt = max(p.attempt, lossAttempt)
-		return path, silentTimeout
-	case p.attempt > 0 || !isLive:
-		return path, min(time.Duration(p.attempt/2+1)*retryStep, maxRetryTimeout)
-	case urgency == mesh.Urgent:
-		return path, min(roundTrip+urgentMargin, maxFirstTimeout)
-	}
-	return path, min(roundTrip+routineMargin, maxFirstTimeout)
 }
 
 // handleAck returns the items of the acknowledged update in record order, with nil for each deferred one, and how long the site was silent.

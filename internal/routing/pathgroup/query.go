@@ -164,7 +164,8 @@ func (t *Table) handleAnswers(now mesh.Time, site mesh.SiteID, items []sentItem,
 		if index > 0 && record.Label != 0 && records[index-1].Label == record.Label {
 			group = t.learnGroup(now, site, &records[index-1])
 		}
-		if packetTime := now.Add(-time.Duration(record.Answer.IdleSeconds) * time.Second); group != nil && t.isFormerHolder(now, asked.query, group, packetTime) {
+		packetTime := now.Add(-time.Duration(record.Answer.IdleSeconds) * time.Second)
+		if group != nil && t.isFormerHolder(now, asked.query, group, packetTime) {
 			group = nil
 		} else if group != nil {
 			asked.holderSite, asked.holderTime, asked.packetTime = site, now, packetTime

@@ -24,7 +24,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -225,34 +224,4 @@ func (t *Table) ListSiteGroups(site mesh.SiteID) []*Group {
 		return state.groups
 	}
 	return nil
-}
-
-// UplinkLoad sums the owned groups and the mirrors on a local uplink.
-type UplinkLoad struct {
-	Rate, CopyRate units.Rate
-	DuplexRate     DuplexRate // Rate sums the busier direction of each group
-	FlowCount      int
-}
-
-// CountFlows returns the sums of Group.FlowCount over the owned groups and over the mirrors.
-func (t *Table) CountFlows() (ownedCount, inboundCount int) {
-	return t.ownedFlowCount, t.inboundFlowCount
-}
-
-// GetUplinkLoad returns the load of a local uplink.
-func (t *Table) GetUplinkLoad(uplink mesh.UplinkIndex) UplinkLoad { return t.loads[uplink] }
-
-// addLoad adds the load of group to the sums, or subtracts it if sign is -1.
-func (t *Table) addLoad(group *Group, sign int) {
-	rate, flowCount := units.Rate(sign)*group.load.Rate, sign*group.load.FlowCount
-	load := &t.loads[group.Paths.Primary.Local]
-	load.Rate, load.FlowCount, load.DuplexRate = load.Rate+rate, load.FlowCount+flowCount, load.DuplexRate.Add(group.load.DuplexRate, sign)
-	if group.Paths.Second.IsActive() {
-		t.loads[group.Paths.Second.Path.Local].CopyRate += rate
-	}
-	if group.IsOwned {
-		t.ownedFlowCount += flowCount
-	} else {
-		t.inboundFlowCount += flowCount
-	}
 }
