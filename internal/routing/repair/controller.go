@@ -56,11 +56,12 @@ type Controller struct {
 	episodes     []*episode
 	grantIndex   mesh.PathMap[heldGrant]
 	grants       []*heldGrant
-	uplinks      [mesh.MaxUplinks]uplinkState
-	plans        map[conditions]*mesh.RepairPlan
-	rates        [mesh.MaxUplinks]units.Rate
-	reviewTime   mesh.Time
-	buffer       []byte
+	// suspicionEndTimes holds, by local uplink of a branch, until when the loss of one of its paths makes all of them suspect.
+	suspicionEndTimes [mesh.MaxUplinks]mesh.Time
+	plans             map[conditions]*mesh.RepairPlan
+	rates             [mesh.MaxUplinks]units.Rate
+	reviewTime        mesh.Time
+	buffer            []byte
 }
 
 // New returns a Controller that neither issues nor accepts grants until it has a data plane.

@@ -33,13 +33,13 @@ type testSite struct {
 	plan    *mesh.RepairPlan
 }
 
-// fixture has a path whose receiver expects packetsPerTick in each tick, by default 1,000 a second, and misses lostPerTick of them.
+// fixture has a path whose receiver gets 1,000 packets a second, of which it misses lostPerTick in each tick.
 type fixture struct {
 	now              mesh.Time
 	config           *config.Config
 	sender, receiver *testSite
 
-	packetsPerTick, lostPerTick      int
+	lostPerTick                      int
 	cause                            ratecontrol.LossCause
 	rate                             units.Rate
 	featureLevel                     config.FeatureLevel
@@ -48,7 +48,6 @@ type fixture struct {
 
 func newFixture(t *testing.T, senderUplink mesh.UplinkIndex) *fixture {
 	f := &fixture{now: mesh.Time(time.Hour), config: configtest.New(t, 7), rate: 100 * units.Kbit, featureLevel: 5, hasRoom: true}
-	f.packetsPerTick = 50
 	path := mesh.Path{Site: 6, Local: senderUplink, Remote: min(senderUplink, 1)}
 	f.sender, f.receiver = f.newSite(7, path), f.newSite(6, path.Reverse(7))
 	f.sender.peer, f.receiver.peer = f.receiver, f.sender
@@ -97,8 +96,7 @@ func (s *testSite) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, mes
 
 func (f *fixture) runFor(duration time.Duration) {
 	for range duration / tickInterval {
-		sample := mesh.DataSample{StartTime: f.now, EndTime: f.now.Add(tickInterval), LostCount: f.lostPerTick}
-		sample.ReceivedCount = f.packetsPerTick - f.lostPerTick
+		sample := mesh.DataSample{StartTime: f.now, EndTime: f.now.Add(tickInterval), ReceivedCount: 50 - f.lostPerTick, LostCount: f.lostPerTick}
 		f.now = sample.EndTime
 		f.receiver.HandleDataSample(f.now, f.receiver.path, &sample)
 		f.sender.advance(f.now)

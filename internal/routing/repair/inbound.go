@@ -21,8 +21,6 @@ const (
 	burstHoldDuration = 30 * time.Second
 	// weakHoldDuration applies to one lost packet, and to the loss of other paths. It ends before the first renewal.
 	weakHoldDuration = 2500 * time.Millisecond
-	// Measured loss needs over minMeasuredCount lost packets, because one is a high share of a thin stream.
-	minMeasuredCount = 1.5
 	// minBurstCount packets, and more than have arrived, are missing from the sample that ends an outage.
 	minBurstCount = 4
 	// The mean loss has the time constant lossMemory, or that of minMemoryCount packets if that is longer.
@@ -56,13 +54,7 @@ type lossCount struct{ expectedCount, lostCount float64 }
 func (c *lossCount) addSample(sample *mesh.DataSample, lostCount int) {
 	expectedCount := float64(max(sample.ReceivedCount+lostCount, 0))
 	retention := math.Exp(-min(sample.EndTime.Sub(sample.StartTime).Seconds()/lossMemory.Seconds(), expectedCount/minMemoryCount))
-	c.addPackets(retention, sample.ReceivedCount, lostCount)
-}
-
-// addPackets multiplies the earlier counts by retention. lostCount is negative if packets have arrived that counted as lost.
-func (c *lossCount) addPackets(retention float64, receivedCount, lostCount int) {
-	c.expectedCount = c.expectedCount*retention + float64(max(receivedCount+lostCount, 0))
-	c.lostCount = max(c.lostCount*retention+float64(lostCount), 0)
+	c.expectedCount, c.lostCount = c.expectedCount*retention+expectedCount, max(c.lostCount*retention+float64(lostCount), 0)
 }
 
 // getBound returns the mean loss if rootOffset is 0, and otherwise a confidence bound. The root of a Poisson count has a deviation of 1/2.
@@ -98,13 +90,12 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample *mes
 	if c.repairer == nil {
 		return
 	}
-	c.uplinks[path.Local].addSample(now, sample)
 	groupLoss := 0.0
 	readsEstimate := sample.StartTime/mesh.Time(estimateInterval) != sample.EndTime/mesh.Time(estimateInterval)
 	if readsEstimate {
 		groupLoss = c.options.Probes.MonitorPath(path).Estimate(now).Lower.LossPercent / 100
 	}
-	e, isSuspect := c.episodeIndex.Get(path), groupLoss >= onsetLoss/2 || now < c.uplinks[path.Local].suspicionEndTime
+	e, isSuspect := c.episodeIndex.Get(path), groupLoss >= onsetLoss/2 || now < c.suspicionEndTimes[path.Local]
 	if e == nil && (isSuspect || sample.LostCount > 0) {
 		if e = c.startEpisode(now, path); e != nil {
 			e.onsetCount.expectedCount = float64(sample.ReceivedCount) * onsetDuration.Seconds() / max(sample.EndTime.Sub(sample.StartTime).Seconds(), 0.01)
@@ -135,6 +126,13 @@ func (c *Controller) startEpisode(now mesh.Time, path mesh.Path) *episode {
 	c.episodeIndex.Set(path, e)
 	c.episodes = append(c.episodes, e)
 	return e
+}
+
+// suspectUplink takes the loss of one path as that of its local uplink. At a hub it is far likelier that of the remote one.
+func (c *Controller) suspectUplink(now mesh.Time, uplink mesh.UplinkIndex) {
+	if !c.options.Config.MayHaveManyPeers(c.options.Probes.Site().ID) {
+		c.suspicionEndTimes[uplink] = now.Add(grantLifetime)
+	}
 }
 
 // answerGrant grants repair on a path whose other direction has got a grant with evidence.
@@ -221,7 +219,7 @@ func (e *episode) addSample(now mesh.Time, sample *mesh.DataSample, cause rateco
 	e.queued = lossCount{}
 	e.quiet.addSample(sample, lostCount)
 	e.onsetCount.addSample(sample, lostCount)
-	if lostCount > 0 && e.onsetCount.lostCount > minMeasuredCount && e.onsetCount.getBound(-0.5) >= onsetLoss {
+	if lostCount > 0 && e.onsetCount.getBound(-0.5) >= onsetLoss {
 		e.addEvidence(wire.EvidenceMeasured, now.Add(holdDuration))
 	} else if lostCount > 0 && e.onsetCount.getBound(0) >= onsetLoss {
 		e.addEvidence(wire.EvidenceWeak, now.Add(weakHoldDuration))
