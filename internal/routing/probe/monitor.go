@@ -156,6 +156,12 @@ func (m *Monitor) IsOverdue(now mesh.Time) bool {
 	return m.test.requestCount > 0 && now.Sub(m.test.startTime) >= min(m.Timeout(now), maxDownTimeout)
 }
 
+// IsLive reports whether the path is in StateAlive, and not only because its test lacks the budget to reach StateDown.
+func (m *Monitor) IsLive(now mesh.Time) bool {
+	isUnanswered := m.isTesting() && now.Sub(m.lastTestTime) > m.Timeout(now) && now.Sub(m.echoArrivalTime) >= mesh.MaxRoundTripAge
+	return m.state == StateAlive && !isUnanswered
+}
+
 // OutlastsTests reports whether the path is so slow that a test ends in StateDown before its answer can arrive.
 func (m *Monitor) OutlastsTests() bool { return m.roundTrip >= maxDownTimeout }
 

@@ -36,8 +36,9 @@ type fixture struct {
 	inFlight []probeDelivery
 	queries  []mesh.SiteID // the relays that were asked for legs
 
-	hasBacklog bool // every peer advertises one
-	isCutOff   bool // every probe is lost
+	hasBacklog   bool // every peer advertises one
+	isCutOff     bool // every probe is lost
+	isOverBudget bool // no test may send
 
 	voice, bulk *policy.Policy // with latency limits of 100 ms and 300 ms
 }
@@ -62,9 +63,12 @@ func (s probeSender) SendProbe(now mesh.Time, path mesh.Path, _ mesh.Urgency, _ 
 	return true
 }
 
-func (probeSender) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool { return true }
-func (probeSender) IsBusy(mesh.Path) bool                                  { return false }
-func (s probeSender) HasBacklog(mesh.SiteID) bool                          { return s.fixture.hasBacklog }
+func (s probeSender) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool {
+	return !s.fixture.isOverBudget
+}
+
+func (probeSender) IsBusy(mesh.Path) bool         { return false }
+func (s probeSender) HasBacklog(mesh.SiteID) bool { return s.fixture.hasBacklog }
 
 func (*fixture) GetWireVersion(mesh.SiteID) uint8 { return wire.MaxVersion }
 

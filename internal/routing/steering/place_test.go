@@ -118,3 +118,19 @@ func TestPathOverARemovedUplinkCountsAsFailed(t *testing.T) {
 		t.Errorf("evidence %+v, expected a failure without a round trip", evidence)
 	}
 }
+
+// A reopened tuple waits for its site's failover delay from when that has no path.
+func TestSiteWhoseTestsLackTheBudgetHasNoPathOnceItsRoundTripsExpire(t *testing.T) {
+	f := newEnabledFixture(t)
+	f.isCutOff, f.isOverBudget = true, true
+	for _, expected := range []bool{true, false} {
+		f.runFor(mesh.MaxRoundTripAge / 2)
+		for _, monitor := range f.prober.FindPeer(measuredSite).Monitors() {
+			f.prober.Test(f.now, monitor)
+		}
+		f.runFor(testTickInterval)
+		if f.lastTickTime = f.now; f.HasPermittedPath(measuredSite, f.bulk) != expected {
+			t.Errorf("HasPermittedPath is %t, expected %t", !expected, expected)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func (s *Steering) listAvailableSites(now mesh.Time, destination mesh.Destinatio
 // HasPermittedPath implements flow.Selector.
 func (s *Steering) HasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy) bool {
 	return slices.ContainsFunc(s.prober.FindPeer(site).Monitors(), func(monitor *probe.Monitor) bool {
-		return monitor.State() == probe.StateAlive && describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(flowPolicy)
+		return monitor.IsLive(s.lastTickTime) && describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(flowPolicy)
 	})
 }
 
