@@ -36,9 +36,10 @@ type fixture struct {
 	inFlight []probeDelivery
 	queries  []mesh.SiteID // the relays that were asked for legs
 
-	hasBacklog   bool // every peer advertises one
-	isCutOff     bool // every probe is lost
-	isOverBudget bool // no test may send
+	hasBacklog   bool                 // every peer advertises one
+	isCutOff     bool                 // every probe is lost
+	isOverBudget bool                 // no test may send
+	dropsProbe   func(mesh.Path) bool // optional; it gets the path as localSite sees it
 
 	voice, bulk *policy.Policy // with latency limits of 100 ms and 300 ms
 }
@@ -57,7 +58,11 @@ type probeSender struct {
 }
 
 func (s probeSender) SendProbe(now mesh.Time, path mesh.Path, _ mesh.Urgency, _ mesh.MessageClass, message []byte) bool {
-	if f := s.fixture; path.Site <= localSite && !path.IsRelayed() && !f.isCutOff {
+	f, localPath := s.fixture, path
+	if s.site != localSite {
+		localPath = path.Reverse(s.site)
+	}
+	if path.Site <= localSite && !path.IsRelayed() && !f.isCutOff && (f.dropsProbe == nil || !f.dropsProbe(localPath)) {
 		f.inFlight = append(f.inFlight, probeDelivery{now.Add(f.delay), path.Site, path.Reverse(s.site), slices.Clone(message)})
 	}
 	return true
@@ -98,7 +103,12 @@ func newFixture(t *testing.T, delay time.Duration) *fixture {
 		f.shards = append(f.shards, probe.NewShard(f.now, probe.Options{
 			Site: site, Config: genesis, TickInterval: testTickInterval, Random: rand.New(rand.NewPCG(1, uint64(site))),
 			Sender: probeSender{f, site}, Estimator: estimator.New(true), MissCount: 1,
-			OnStateChange: func(mesh.Time, *probe.Monitor) {}, OnTestPassed: func() {},
+			OnStateChange: func(_ mesh.Time, monitor *probe.Monitor) {
+				if site == localSite {
+					f.HandleStateChange(monitor.Path)
+				}
+			},
+			OnTestPassed:   func() { f.HandleTestPassed() },
 			OnUplinkChange: func(mesh.Time, mesh.UplinkIndex, bool) {}, OnPeerVersion: func(mesh.Time, mesh.SiteID, uint64) {},
 		}))
 	}
