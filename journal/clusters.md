@@ -77,7 +77,7 @@ Nearly all of the slowest were within their dwell time, and so waited for the ve
 ## Two breaches of the dwell time
 
 - A connection follows the router's replies whenever they change their member (bug 951). Not following them would break P6 instead. Keeping both needs the members to pass replies to each other over the LAN, which is not built.
-- A standby at another member has its own timer (bug 952). With one timer, a flow whose member has stalled would for 30 s get either duplicates or no standby when one of that member's uplinks fails.
+- A standby at another member first had its own timer, so short outages of a member and of one of its uplinks replaced a working standby again and again (bug 952, P5). Now a flow whose member has stalled gets no standby for 30 s when one of that member's uplinks fails. Keeping the other member instead would deliver duplicates.
 
 ## The pair
 

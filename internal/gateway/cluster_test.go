@@ -262,7 +262,7 @@ func TestMemberThatAnswersKeepsItsStandby(t *testing.T) {
 }
 
 // Short outages of the whole member and of one of its uplinks alternate. The standby at the other member works throughout.
-func TestStandbyAtAnotherMemberIsExpectedToBeReplacedTwiceWithinTheDwellTime(t *testing.T) {
+func TestStandbyAtAnotherMemberIsNotReplacedWithinTheDwellTime(t *testing.T) {
 	t.Parallel()
 	f, id, findStandby := newClusterStandbyFixture(t)
 	failUplinks(f.getMember(id), mpls, isp, lte)
@@ -270,28 +270,24 @@ func TestStandbyAtAnotherMemberIsExpectedToBeReplacedTwiceWithinTheDwellTime(t *
 	f.RunFor(4 * time.Second)
 
 	member, path := f.getMember(id), f.decisions[id].Path
-	provokeStandby := func(uplinks ...mesh.UplinkIndex) mesh.Path {
+	provokeStandby := func(uplinks ...mesh.UplinkIndex) (standby mesh.Path) {
 		failUplinks(member, uplinks...)
-		f.waitUntil(900*time.Millisecond, "a standby", func() bool { return findStandby().Path.Site != 0 })
-		standby := findStandby().Path
+		for endTime := f.Now.Add(900 * time.Millisecond); standby.Site == 0 && f.Now < endTime; standby = findStandby().Path {
+			f.RunFor(10 * time.Millisecond)
+		}
 		failUplinks(member)
 		f.RunFor(4 * time.Second)
 		return standby
 	}
-	replacementCount := 0
 	for range 2 {
-		if provokeStandby(mpls, isp, lte) != provokeStandby(path.Remote) {
-			replacementCount++
+		atOtherMember, next := provokeStandby(mpls, isp, lte), provokeStandby(path.Remote)
+		if atOtherMember.Site == 0 || atOtherMember.Site == path.Site || next.Site != 0 && next != atOtherMember {
+			t.Errorf("standbys %+v and then %+v, expected one at another member that nothing replaces", atOtherMember, next)
 		}
 	}
 	if current := f.decisions[id].Path; current != path {
 		t.Fatalf("the flow is on %+v, expected %+v", current, path)
 	}
-	var violation error
-	if replacementCount > 1 {
-		violation = fmt.Errorf("a working standby was replaced %d times within the dwell time, expected at most once", replacementCount)
-	}
-	knownbug.ExpectFailure(t, 952, violation)
 }
 
 // checkReopeningBesideSilentMember returns an error if a flow leaves the cluster when the source reboots.

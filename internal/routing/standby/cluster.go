@@ -77,12 +77,7 @@ func (c *Controller) reviewMembers(now mesh.Time, e *episode) {
 // chooseMemberTunnel returns the first of answered that the most policies of priority permit, or the zero Path.
 // previous is the last such standby of those flows, which only its failure lets another replace within the dwell time (P5).
 func (c *Controller) chooseMemberTunnel(now mesh.Time, priority int, answered []*probe.Monitor, previous use) (chosen mesh.Path) {
-	isBound := false
-	if previous.isBinding(now) {
-		monitor := c.options.Probes.MonitorPath(previous.tunnel)
-		isBound = monitor != nil && monitor.State() < probe.StateDown
-	}
-	maxPolicyCount := 0
+	isBound, maxPolicyCount := c.isBoundToMember(now, previous), 0
 	for _, monitor := range answered {
 		policyCount := len(c.policies.list(c.options.Config, priority, monitor))
 		if policyCount > maxPolicyCount && (!isBound || monitor.Path == previous.tunnel) {
@@ -90,4 +85,13 @@ func (c *Controller) chooseMemberTunnel(now mesh.Time, priority int, answered []
 		}
 	}
 	return chosen
+}
+
+// isBoundToMember reports whether previous, a standby at another member, has carried copies within the dwell time and is not down.
+func (c *Controller) isBoundToMember(now mesh.Time, previous use) bool {
+	if !previous.isBinding(now) {
+		return false
+	}
+	monitor := c.options.Probes.MonitorPath(previous.tunnel)
+	return monitor != nil && monitor.State() < probe.StateDown
 }

@@ -250,12 +250,14 @@ func (c *Controller) updateStandbys(now mesh.Time, e *episode) {
 // listUsableStandbys returns the chosen standbys that have a recent round trip.
 // The chooser cannot withdraw the others if all its tunnels are silent.
 func (c *Controller) listUsableStandbys(now mesh.Time, e *episode) [mesh.PriorityCount]mesh.Path {
-	tunnels := cmp.Or(e.memberTunnels, e.choice.Standbys)
+	tunnels, memberUses := cmp.Or(e.memberTunnels, e.choice.Standbys), c.memberUses[e.monitor.Path]
 	for priority, tunnel := range tunnels {
 		if tunnel.Site == 0 {
 			continue
 		}
-		if monitor := c.options.Probes.MonitorPath(tunnel); monitor == nil || !hasRecentRoundTrip(now, monitor) {
+		// The chooser does not know of a standby at another member, which its choice must not replace while that works (P5).
+		replacesMember := memberUses != nil && tunnel.Site == e.monitor.Path.Site && c.isBoundToMember(now, memberUses[priority])
+		if monitor := c.options.Probes.MonitorPath(tunnel); monitor == nil || !hasRecentRoundTrip(now, monitor) || replacesMember {
 			tunnels[priority] = mesh.Path{}
 		}
 	}
