@@ -22,3 +22,5 @@ Or two tunnels recover just before the wait ends, and only the later entry answe
 
 **A regression.** For 30 s after a start, a flow with a tuple also waits 1 s for a silent site of its service, and that began only after the new wait (random seed 745216). The two now run together.
 `TestFirstTupleAfterRestartIsPlacedInTimeBesideASilentSite` failed without that.
+
+**Closed.** The cut-off at 2.9 s is gone, and the check of `availability` yields: see [one rule for the default order](default-order.md).

@@ -8,3 +8,5 @@
 In the other it dies 0.25 s after the start and holds the tuple. The gateway sees the same in both. Waiting longer would delay every tuple in the common case, to postpone a reset by a fraction of a second in the rare one.
 
 **Test.** `TestSiteThatFailsJustAfterARebootKeepsItsTupleForTheFailoverDelay` is the expected failure.
+
+**Closed.** The wait now covers the whole failover delay, and the check of `availability` yields: see [one rule for the default order](default-order.md).

@@ -8,3 +8,5 @@ but first answered after 2.9 s. The flow then waited 1.5 s for a direct tunnel, 
 **Not tried.** Ending the wait 2.9 s after the request if the only answer is relayed would fix this seed, and break P4 whenever a site that returns answers through a relay first. It is the other side of [bug 321](bug-321-slow-default-path.md).
 
 **Test.** The seed passes again since the next change of timing, which fixed nothing here. `TestFlowWhoseRelayIsFoundLateIsPlacedInTime` is the expected failure.
+
+**Closed.** P4 demands this wait, so the check of `availability` now allows it: see [one rule for the default order](default-order.md).

@@ -107,15 +107,33 @@ The fix of [bug 543](bug-543-new-flow-after-direction-change.md) made a recovere
 
 ## 600 seeds after repair and clusters
 
-At `a7bce1ad`, 17 of the seeds 2000001 to 2000600 have a violation. None has been traced, so some may be known bugs or errors of the checker.
+At `a7bce1ad`, 17 of the seeds 2000001 to 2000600 had a violation, and so had 2000609.
 
-| Promise | Seeds, less 2000000 |
-|---|---|
-| P4 | 226, 237, 242, 247, 364, 441, 522 |
-| P5 | 419, 522 |
-| P6 | 280 |
-| `service_affinity` | 204, 357 |
-| `availability` | 32, 359, 368, 588 |
-| `routes` | 32, 318, 599 |
+| Seed, less 2000000 | Promise | Cause | Result |
+|---|---|---|---|
+| 226, 237, 242, 364, 441, 522 | P4 | The wait for a preferred tunnel was cut off 2.9 s after the request | Fixed: [one rule](default-order.md) |
+| 247 | P4 | That, and the signals for the tunnel's NAT had backed off | Fixed: a tunnel for which a flow waits counts as used |
+| 522 | P5 | A delay of 2 s ended just after a move. Probes overtook the first data, so the path seemed to drop all data | Fixed: the test waits for the longest round trip that it has seen |
+| 419 | P5 | Two series of edits changed a policy's priority every second, and each priority had another standby | Fixed: such a policy gets no standby until it is stable |
+| 280 | P6 | A site was paused until its NAT had closed, and then rebooted, with its owner behind a NAT and all relays cut off | Open: [bug 300](bug-300-late-binding-after-restart.md), which no gateway can avoid |
+| 204 | `service_affinity` | A rise in delay held the requests for 0.5 s, and the site then paused. The failover delay counted from the rise | Fixed: it counts from the site's last packet |
+| 357 | `service_affinity` | The site paused 16 ms before the owner's start, and the wait was 200 ms short | Fixed: [bug 920](bug-920-site-fails-at-reboot.md) |
+| 359, 588 | `availability` | The flow waited for P3's check of a preferred tunnel | P4 demands that. The check now allows it |
+| 32, 368, 609 | `availability` | After a reboot, a tuple waited for a site that fell silent during the wait, or was overloaded | `service_affinity` demands that. The check now allows it |
+| 32, 318, 599 | `routes` | See [the spread of routes](route-spread.md) | |
 
-Builds A to C are development builds after release 0.2, whose changes the history combines in `5ccd30b`.
+## Seeds from 3000000 and 4000000
+
+These ran on builds that changed every few minutes. Each fix has a test that fails without it, and that needs no seed.
+
+| Seed | Promise | Cause | Result |
+|---|---|---|---|
+| 3000059 | `service_affinity` | After a reboot, a site that the flow had left named its group first. The present site took the group over, but the flow kept the first as its own | Fixed |
+| 3000169 | P4 | It ran with the cut-off at 2.9 s, and was placed 4.5 s after its request | It passes with [the one rule](default-order.md) |
+| 3000198 | P5 | A standby with a round trip of 2.7 s was down at each test, and was replaced and chosen again | Fixed: such a tunnel is no standby |
+| 3000214 | P2, P4 | The peer stopped while its answer was on a slower path than the restored one | Fixed in the checker |
+| 3000246, 3000281, 3000285, 4000040 | `availability` | A tuple waited for a silent site after a first boot, a restart that followed a reboot, or a pause | Fixed in the checker |
+| 4000025 | P6 | The history joined the deliveries of two processes, so the second of P6 began before a packet could arrive | Fixed in the checker |
+| 4000025 | `failover` | An isolation ended with only a relayed path of 1.1 s. The tunnel to the relay got one probe a second, and the search then waited for the relay's report | Fixed: 2.2 to 2.6 s in the test |
+| 4000025 | `availability` | A flow was refused after 4 s, while the second round trip on a path of 2.4 s was in flight | Fixed |
+| 4000050 | `availability` | Towards a silent hub, the test of an idle tunnel lacked its budget, so the tunnel stayed alive for 7 s and a tuple waited for that site | Fixed |

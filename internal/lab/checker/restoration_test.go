@@ -210,6 +210,8 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 			b.OpenFlowTo(mesh.Destination{Service: 1}, "payment", requestTime, 90).Place(instant, mesh.Path{Site: fixture.DCSouth})
 		}
 	}
+	const pauseSource = "{at: 21s, for: 9s, action: pause, sites: {name: east-1}}"
+	const delaySite = "{at: 12s, action: degrade, uplinks: {name: dc-west}, delay: 600ms}"
 	const cutSiteLater = "{at: 23s, for: 30s, action: partition, side: {name: dc-west}}"
 	const cutSite = "{at: 12s, for: 30s, action: partition, side: {name: dc-west}}"
 	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
@@ -219,8 +221,8 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 		"4 s for a new flow":                   {[]string{rebootSource, cutSite}, openNewFlow(25, 29), ""},
 		"5 s for a new flow":                   {[]string{rebootSource, cutSite}, openNewFlow(25, 30), "got no decision"},
 		"4 s for a new flow without a reboot":  {[]string{cutSite}, openNewFlow(35, 39), "got no decision"},
-		"4 s after a pause":                    {[]string{rebootSource, cutSite, "{at: 21s, for: 9s, action: pause, sites: {name: east-1}}"}, reopenAt(34), ""},
-		"6 s for a slow site":                  {[]string{rebootSource, "{at: 12s, action: degrade, uplinks: {name: dc-west}, delay: 600ms}"}, reopenAt(26), ""},
+		"4 s after a pause":                    {[]string{rebootSource, cutSite, pauseSource}, reopenAt(34), ""},
+		"6 s for a slow site":                  {[]string{rebootSource, delaySite}, reopenAt(26), ""},
 		"6 s for a silent site":                {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
 		"6 s for a live site":                  {[]string{rebootSource}, reopenAt(26), "got no decision"},
 	})

@@ -87,8 +87,6 @@ func TestOnlyAPlacementWithoutADrawIsRepeatable(t *testing.T) {
 	}
 }
 
-func withSilentUplink(s *selector.PathState) { s.IsUplinkSilent = true }
-
 func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 	withSilenceAge := func(age time.Duration) option {
 		return func(s *selector.PathState) { s.IsUplinkSilent, s.UplinkSilenceTime = true, subtractAge(age) }
