@@ -32,6 +32,7 @@ type ingress struct {
 	transit     packetRun
 	answers     *transmitter
 	reassembler reassembler
+	socketQueue standingQueue
 
 	now         mesh.Time             // when the current batch was read
 	coreTime    mesh.Time             // the same by Forwarder.readTime
@@ -91,29 +92,40 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		worker.now, worker.coreTime = arrivals.readTime, f.readTime()
 		wireSize := 0
 		for _, message := range messages {
-			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
-			worker.outerClass = ippacket.TrafficClass(message.TrafficClass)
-			worker.headersSize = mesh.GetHeadersSize(message.Remote)
-			for len(message.Payload) > 0 {
-				datagram := message.TakeDatagram().Payload
-				wireSize += len(datagram) + worker.headersSize + ethernetHeaderSize
-				worker.receiveDatagram(arrivalTime, datagram)
-			}
-			// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
-			if worker.received.Packets >= udp.MaxSegmentCount/2 {
-				worker.flushPackets()
-			}
+			wireSize += worker.receiveMessage(arrivals.convertTimestamp(message.Timestamp), message)
 		}
 		f.uplinks[uplink].receivedSize.Add(int64(wireSize))
 		worker.finishBatch()
 		if lostCount := worker.reassembler.expirePackets(worker.now); lostCount > 0 {
 			f.countDrops(DropIncomplete, lostCount)
 		}
+		workTime := clock.Read().Sub(worker.now)
+		worker.socketQueue.countBatch(workTime, reader.IsDrained())
 		if batchSize < socketBatchSize && !reader.IsDrained() {
 			reader, batchSize = socket.NewReader(socketBatchSize, udp.MaxCoalescedSize), socketBatchSize
 		}
-		yielder.countWork(clock.Read().Sub(worker.now))
+		yielder.countWork(workTime)
 	}
+}
+
+// receiveMessage returns the bytes that the datagrams of message took on the uplink.
+func (w *ingress) receiveMessage(arrivalTime mesh.Time, message udp.Message) (wireSize int) {
+	w.outerClass, w.headersSize = ippacket.TrafficClass(message.TrafficClass), mesh.GetHeadersSize(message.Remote)
+	isDiscarded := w.socketQueue.shouldDiscard(w.now, arrivalTime)
+	if isDiscarded {
+		w.countDrop(DropSocketQueue)
+	}
+	for len(message.Payload) > 0 {
+		datagram := message.TakeDatagram().Payload
+		if wireSize += len(datagram) + w.headersSize + ethernetHeaderSize; !isDiscarded {
+			w.receiveDatagram(arrivalTime, datagram)
+		}
+	}
+	// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
+	if w.received.Packets >= udp.MaxSegmentCount/2 {
+		w.flushPackets()
+	}
+	return wireSize
 }
 
 func (w *ingress) finishBatch() {

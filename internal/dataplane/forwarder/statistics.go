@@ -26,7 +26,7 @@ const (
 	DropIncomplete                       // a fragment was lost
 	DropOverload                         // the sender exceeded its share while the forwarder could not keep up
 	DropDeviceQueue                      // the TUN device's queue overflowed, because the forwarder read too slowly
-	DropSocketQueue                      // an uplink's receive buffer overflowed, likewise
+	DropSocketQueue                      // an uplink's receive buffer overflowed or held a standing queue, likewise
 	DropDenied                           // a policy denies the flow
 	DropCatchingUp                       // the gateway does not know that its configuration is current
 	dropCauseCount
