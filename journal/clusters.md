@@ -76,7 +76,12 @@ Nearly all of the slowest were within their dwell time, and so waited for the ve
 
 ## Two breaches of the dwell time
 
-- A connection follows the router's replies whenever they change their member (bug 951). Not following them would break P6 instead. Keeping both needs the members to pass replies to each other over the LAN, which is not built.
+- A connection follows the router's replies whenever they change their member (bug 951). Not following them would break P6 instead. Keeping both needs the members to pass replies to each other, which is not built. What stands in the way:
+  - Over the LAN, a member needs the others' LAN addresses in each segment, which the inventory lacks, and a kernel route for each connection, because the router's hash differs by flow.
+    The guard would also have to let a packet for the mesh leave by a LAN in clear. It cannot tell a member's address there from the router's, which would send the packet back.
+  - Over a tunnel between the members, each such reply crosses the site's uplinks three times instead of once, for up to 30 s, just when a member is missing.
+    With three members and one lost, a plain modulo hash moves half of the survivors' connections. Members on different carriers may have no tunnel at all.
+  - The breach needs two changes of the router's hash within 30 s, or one within 30 s of a move, and costs a round trip and no packet. Resilient hashing at the router avoids it.
 - A standby at another member first had its own timer, so short outages of a member and of one of its uplinks replaced a working standby again and again (bug 952, P5). Now a flow whose member has stalled gets no standby for 30 s when one of that member's uplinks fails. Keeping the other member instead would deliver duplicates.
 
 ## The pair
