@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -32,30 +31,26 @@ const (
 type meshBenchmark struct {
 	*fixture
 	b *testing.B
-	// meteredBytes counts what the last site, which announces nothing, sends and receives, with IP headers.
+	// meteredBytes counts what each site sends and receives, with IP headers, by its ID.
 	// It omits the attempts to reach the dead replicas, whose randomized backoff varies by more than the routes cost.
-	meteredBytes int
+	meteredBytes []int
 	// nextIndexes holds the lowest prefix index that each origin still announces.
 	nextIndexes map[mesh.SiteID]int
 }
 
 type meteringSender struct {
 	mesh.DatagramSender
-	isMetered func(remote netip.AddrPort) bool
-	byteCount *int
+	site           mesh.SiteID
+	siteByEndpoint map[netip.AddrPort]mesh.SiteID
+	byteCounts     []int
 }
 
 func (s meteringSender) SendDatagram(datagram mesh.Datagram) {
-	if s.isMetered(datagram.Remote) {
-		*s.byteCount += len(datagram.Payload) + mesh.IPv4HeadersSize
+	if receiver := s.siteByEndpoint[datagram.Remote]; receiver >= firstBranch {
+		s.byteCounts[s.site] += len(datagram.Payload) + mesh.IPv4HeadersSize
+		s.byteCounts[receiver] += len(datagram.Payload) + mesh.IPv4HeadersSize
 	}
 	s.DatagramSender.SendDatagram(datagram)
-}
-
-func hasEndpoint(sites []config.SiteSpec, endpoint netip.AddrPort) bool {
-	return slices.ContainsFunc(sites, func(site config.SiteSpec) bool {
-		return slices.ContainsFunc(site.Uplinks, func(uplink config.UplinkSpec) bool { return uplink.Endpoint == endpoint })
-	})
 }
 
 func newMeshBenchmark(b *testing.B) *meshBenchmark {
@@ -64,12 +59,15 @@ func newMeshBenchmark(b *testing.B) *meshBenchmark {
 		inventory.Sites[index].Relay = true
 	}
 	inventory.Services = nil
-	lastSite, replicas := inventory.Sites[*benchmarkSiteCount-1:], inventory.Sites[:firstBranch-1]
+	siteByEndpoint := map[netip.AddrPort]mesh.SiteID{}
+	for index, site := range inventory.Sites {
+		for _, uplink := range site.Uplinks {
+			siteByEndpoint[uplink.Endpoint] = mesh.SiteID(index + 1)
+		}
+	}
+	m.meteredBytes = make([]int, 1+*benchmarkSiteCount)
 	m.fixture = newFixture(b, inventory, func(options *gateway.Options) {
-		isLast := int(options.Site) == *benchmarkSiteCount
-		options.Sender = meteringSender{options.Sender, func(remote netip.AddrPort) bool {
-			return isLast && !hasEndpoint(replicas, remote) || hasEndpoint(lastSite, remote)
-		}, &m.meteredBytes}
+		options.Sender = meteringSender{options.Sender, options.Site, siteByEndpoint, m.meteredBytes}
 	})
 	addDelay := func(bool) (time.Duration, bool) { return 10 * time.Millisecond, false }
 	for _, node := range m.Nodes {
@@ -131,16 +129,33 @@ func (m *meshBenchmark) measureWithdrawals(name string, site mesh.SiteID) {
 	m.reportDelays(name, delays)
 }
 
-// measureRate returns the last site's kbit/s during 6 s, in which change is called every 10 ms.
-func (m *meshBenchmark) measureRate(change func(step int)) float64 {
+// measureRates returns the kbit/s of each branch that announces nothing during 6 s, in which change is called every 10 ms.
+func (m *meshBenchmark) measureRates(change func(step int)) (rates []float64) {
 	const stepCount = 600
 	for step := range stepCount + 100 { // The first second spends the pacers' bursts.
 		if change(step); step == 100 {
-			m.meteredBytes = 0
+			clear(m.meteredBytes)
 		}
 		m.RunFor(gatewaytest.StepDuration)
 	}
-	return float64(m.meteredBytes) * 8 / 1000 / (stepCount * gatewaytest.StepDuration).Seconds()
+	for _, byteCount := range m.meteredBytes[firstBusyBranch+busyBranchCount:] {
+		rates = append(rates, float64(byteCount)*8/1000/(stepCount*gatewaytest.StepDuration).Seconds())
+	}
+	return rates
+}
+
+// reportAddedRates reports what change adds to idleRates, over the branches.
+func (m *meshBenchmark) reportAddedRates(name string, idleRates []float64, change func(step int)) {
+	rates, totalRate := m.measureRates(change), 0.0
+	for index := range rates {
+		rates[index] -= idleRates[index]
+		totalRate += rates[index]
+	}
+	slices.Sort(rates)
+	m.b.ReportMetric(totalRate/float64(len(rates)), name+"-mean-kbit/s")
+	m.b.ReportMetric(rates[len(rates)/2], name+"-p50-kbit/s")
+	m.b.ReportMetric(rates[len(rates)*99/100], name+"-p99-kbit/s")
+	m.b.ReportMetric(rates[len(rates)-1], name+"-max-kbit/s")
 }
 
 // measureBusyWithdrawals follows every seventh of 100 withdrawals a second, so that they meet all phases of a batch.
@@ -192,15 +207,14 @@ func BenchmarkMesh(b *testing.B) {
 
 	lastSpeaker := m.Nodes[len(m.Nodes)-1].Speaker()
 	counters, sentBytes := lastSpeaker.Counters(), m.countSentBytes()
-	idleRate := m.measureRate(func(int) {})
-	b.ReportMetric(idleRate, "idle-kbit/s")
+	idleRates := m.measureRates(func(int) {})
 	b.ReportMetric(float64(m.countSentBytes()-sentBytes), "steady-mesh-bytes")
 	b.ReportMetric(float64(lastSpeaker.Counters().ReceivedBytes-counters.ReceivedBytes), "steady-branch-bytes")
 	m.measureWithdrawals("hub-withdrawal", dataCenter)
 	m.measureWithdrawals("branch-withdrawal", firstBusyBranch)
-	b.ReportMetric(m.measureRate(func(int) { m.withdraw(dataCenter) })-idleRate, "one-site-kbit/s")
+	m.reportAddedRates("one-site", idleRates, func(int) { m.withdraw(dataCenter) })
 	m.measureBusyWithdrawals()
-	b.ReportMetric(m.measureRate(func(step int) { m.withdraw(firstBusyBranch + mesh.SiteID(step%busyBranchCount)) })-idleRate, "100-sites-kbit/s")
+	m.reportAddedRates("100-sites", idleRates, func(step int) { m.withdraw(firstBusyBranch + mesh.SiteID(step%busyBranchCount)) })
 
 	m.split(isOdd)
 	var indexes []int
