@@ -74,3 +74,12 @@ func TestRiseInDelayBeforeAPauseDoesNotShortenTheFailoverDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestShortFailoverDelayAppliesToASiteThatOnlySends(t *testing.T) {
+	t.Parallel()
+	f, established := newServiceFixture(t)
+	f.applyEdit("update service service-1 failover_delay=1s")
+	dropInbound := dropOneWay(false, 0)
+	f.Nodes[0].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{dropInbound, dropInbound, dropInbound}
+	f.waitUntil(2200*time.Millisecond, "the change of site", func() bool { return f.decisions[established].Path.Site == 2 })
+}

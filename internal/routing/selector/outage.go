@@ -145,6 +145,7 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 //
 // Unanswered requests do not show that while the site still sends. They may only have been delayed, by up to the
 // longest round trip that counts as delivery, and have been lost when the site failed after its last packet.
+// A shorter failover delay bounds that doubt, because it asks for a fast change even at the risk of a needless one (bug 711).
 func (g *Group) findUnreachableTime() mesh.Time {
 	var arrivalTime mesh.Time
 	for index := range g.Paths {
@@ -152,7 +153,7 @@ func (g *Group) findUnreachableTime() mesh.Time {
 			arrivalTime = max(arrivalTime, path.LastArrivalTime)
 		}
 	}
-	if arrivalTime.Sub(g.ReachableTime) >= mesh.MaxRoundTripAge {
+	if arrivalTime.Sub(g.ReachableTime) >= min(mesh.MaxRoundTripAge, g.Service.FailoverDelay) {
 		return g.ReachableTime
 	}
 	return max(g.ReachableTime, arrivalTime)
