@@ -29,6 +29,8 @@ In seed 2000247 the signals that open the preferred tunnel's NAT had backed off 
 - It demanded a tunnel into a closed NAT at any round trip. After a whole check, it now does so up to 0.75 s, at which a signal and two round trips still fit.
 - `availability` gives a flow that passes over a tunnel 2.5 s more.
 
+Of the three expected failures of bug 321, one was fixed. The other two were redefined: their preferred tunnel recovers during the check and cannot answer before its end, so P3's check does not show it alive.
+
 **What the checker still demands beyond the rule.** A long silent link that is repaired less than a round trip before the request, with a round trip over 0.75 s, counts as a violation. No seed has shown that.
 
 ## The wait for a silent site after a reboot

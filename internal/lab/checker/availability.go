@@ -2,13 +2,11 @@ package checker
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -17,10 +15,6 @@ const (
 	// which a first contact through a NAT needs for hole punching, the handshake and P3's probe.
 	maxOpenRoundTrips = 4
 	maxOpenTime       = maxDetectionTime + maxOpenRoundTrips*maxDeliveryRoundTrip
-	// maxDoubtTime is for how long after a reboot other sites may hold the tuples that a gateway has forgotten.
-	maxDoubtTime = 35 * time.Second
-	// maxFirstAnswerTime is for how long a site that such a gateway has never heard may have been reachable.
-	maxFirstAnswerTime = 1500 * time.Millisecond
 )
 
 // checkAvailability checks that the request for flow neither waited nor was refused while a permitted path delivered.
@@ -92,73 +86,6 @@ func (c *checker) getSiteWaitTime(flow *flowLog, site, lastSite mesh.SiteID) tim
 		return max(maxDetectionTime, c.model.Topology.Services[service-1].FailoverDelay)
 	}
 	return maxDetectionTime
-}
-
-// findAffinityDeadline returns until when service_affinity may keep a request that is pending during wait from site, or 0.
-// A source that has rebooted cannot know which site of a service holds a tuple. So it waits for the answer of each,
-// or until the failover delay has passed since that site was last known to be reachable, and since the source resumed at resumeTime.
-func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, resumeTime time.Duration, site mesh.SiteID) (deadline time.Duration) {
-	// A first boot counts as a reboot, and a process that starts before that doubt has ended inherits it.
-	doubt := history.Interval{Start: wait.Start - maxDoubtTime, End: wait.End}
-	if flow.Destination.Service == 0 || doubt.Start >= 0 && !c.model.WasStopped(flow.Source, doubt) {
-		return 0
-	}
-	delay := c.model.Topology.Services[flow.Destination.Service-1].FailoverDelay
-	wait.Start = resumeTime
-	for _, other := range c.model.ListDestinationSites(flow.Destination) {
-		if other == site {
-			continue
-		}
-		roundTrip := c.findMinDelay(flow.Source, other, wait.Start) + c.findMinDelay(other, flow.Source, wait.Start)
-		deadline = max(deadline, wait.Start+maxFirstAnswerTime+maxOpenRoundTrips*min(roundTrip, maxDeliveryRoundTrip))
-		for _, outage := range c.listOutages(flow, other, wait, func(outages []history.Interval) bool { return len(outages) == 0 }) {
-			// No path counts during the source's startup, although the site may have answered then.
-			startup, _ := c.model.FindStartup(flow.Source, outage.Start)
-			noticeTime := max(outage.Start, startup.End) + maxDetectionTime
-			if outage.Start == wait.Start && c.model.FindNextSiteDelivery(other, flow.Source, wait.Start) >= outage.End {
-				noticeTime = outage.Start + maxFirstAnswerTime
-			}
-			deadline = max(deadline, noticeTime+delay)
-		}
-	}
-	return deadline
-}
-
-// getDefaultOrderWaitTime returns how much longer P4 may have made a request wait, which got decision, or none if that is nil.
-// A flow that goes by the default order takes a path only once P3's check of each earlier tunnel has timed out.
-func (c *checker) getDefaultOrderWaitTime(flow *flowLog, wait history.Interval, path mesh.Path, decision *history.SiteFlowEvent) time.Duration {
-	if decision != nil {
-		if !decision.HasPath() || decision.Reason != mesh.ReasonDefaultPath {
-			return 0
-		}
-		path = decision.Path
-	}
-	for _, flowPolicy := range c.listAppliedPolicies(flow, wait) {
-		for _, site := range c.model.ListDestinationSites(flow.Destination) {
-			for tunnel := range c.listConfiguredTunnels(flow.Source, site) {
-				if c.isPermitted(flow.Source, tunnel, flowPolicy) && (path.IsRelayed() || c.isPreferred(flow.Source, tunnel, path, flowPolicy)) {
-					return maxDeliveryRoundTrip
-				}
-			}
-		}
-	}
-	return 0
-}
-
-// listConfiguredTunnels yields the tunnels from source to site that the inventory has, whether they deliver or not.
-func (c *checker) listConfiguredTunnels(source, site mesh.SiteID) iter.Seq[mesh.Path] {
-	return func(yield func(mesh.Path) bool) {
-		topology := c.model.Topology
-		for local := range mesh.UplinkIndex(len(topology.Site(source).Uplinks)) {
-			network := topology.GetCarrier(scenario.UplinkID{Site: source, Index: local}).Network
-			for remote := range mesh.UplinkIndex(len(topology.Site(site).Uplinks)) {
-				isReachable := topology.GetCarrier(scenario.UplinkID{Site: site, Index: remote}).Network == network
-				if isReachable && !yield(mesh.Path{Site: site, Local: local, Remote: remote}) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // findOpenPath returns a permitted path that both ends could use beyond getDeadline and the round

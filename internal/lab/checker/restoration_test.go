@@ -210,6 +210,14 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 			b.OpenFlowTo(mesh.Destination{Service: 1}, "payment", requestTime, 90).Place(instant, mesh.Path{Site: fixture.DCSouth})
 		}
 	}
+	openSecondFlow := func(b *fixture.Builder) {
+		openNewFlow(1, 1)(b)
+		openNewFlow(15, 19)(b)
+	}
+	restartAt := func(instant string) string {
+		return "{at: " + instant + ", for: 1s, action: kill, sites: {name: east-1}}"
+	}
+	const cutSiteLong = "{at: 12s, action: partition, side: {name: dc-west}}"
 	const pauseSource = "{at: 21s, for: 9s, action: pause, sites: {name: east-1}}"
 	const delaySite = "{at: 12s, action: degrade, uplinks: {name: dc-west}, delay: 600ms}"
 	const cutSiteLater = "{at: 23s, for: 30s, action: partition, side: {name: dc-west}}"
@@ -223,6 +231,10 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 		"4 s for a new flow without a reboot":  {[]string{cutSite}, openNewFlow(35, 39), "got no decision"},
 		"4 s after a pause":                    {[]string{rebootSource, cutSite, pauseSource}, reopenAt(34), ""},
 		"6 s for a slow site":                  {[]string{rebootSource, delaySite}, reopenAt(26), ""},
+		"4 s after the first boot":             {[]string{cutSite}, openNewFlow(15, 19), ""},
+		"4 s for a site that has answered":     {[]string{cutSite}, openSecondFlow, "got no decision"},
+		"4 s after a restart in doubt":         {[]string{restartAt("20s"), cutSiteLong}, openNewFlow(40, 44), ""},
+		"4 s after a later restart":            {[]string{restartAt("30s"), cutSiteLong}, openNewFlow(40, 44), "got no decision"},
 		"6 s for a silent site":                {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
 		"6 s for a live site":                  {[]string{rebootSource}, reopenAt(26), "got no decision"},
 	})
