@@ -24,11 +24,16 @@ const (
 	RateFast
 	// RateIntense is for paths whose SLA is marginal, and for the tunnels between relays.
 	RateIntense
-	// RateBurst sends burstProbeCount probes at a time. It shows within a second whether a path has the light loss of another.
+	// RateBurst sends several probes at a time. It shows within a second whether a path has the light loss of another.
 	RateBurst
 )
 
-const burstProbeCount = 8
+// A burst has up to burstProbeCount probes. The bursts continue until their result is known, so those of the
+// last round trip are of no use. A slow path gets smaller ones, which keeps that waste within maxPendingBurstProbes.
+const (
+	burstProbeCount       = 8
+	maxPendingBurstProbes = 24
+)
 
 // The range of Options.IdleProbeInterval. A probe cannot announce a longer interval.
 const (
@@ -240,7 +245,7 @@ func (p *Shard) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		return
 	}
 	p.sendProbe(now, monitor, mesh.Routine, class, false)
-	for count := 1; rate == RateBurst && count < burstProbeCount; count++ {
+	for count := 1; rate == RateBurst && count < monitor.getBurstSize(); count++ {
 		p.sendNotice(now, monitor)
 	}
 	if requested := monitor.getLocalRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.isTesting() {
@@ -251,4 +256,10 @@ func (p *Shard) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		}
 		monitor.dueTime = min(monitor.dueTime, now.Add(monitor.roundTrip+2*p.options.TickInterval+interval))
 	}
+}
+
+// getBurstSize returns the number of probes in one interval of RateBurst.
+func (m *Monitor) getBurstSize() int {
+	feedbackDelay := m.roundTrip + m.getReorderTime()
+	return min(max(int(maxPendingBurstProbes*probeIntervals[RateBurst]/feedbackDelay), 1), burstProbeCount)
 }

@@ -43,7 +43,8 @@ func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selecto
 	}
 	mayExceedLoss := selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback() && !isLossKnown(path) &&
 		path.Estimate.Mean.LatencyMs <= units.ToMilliseconds(u.strictest.Latency) // Far fewer samples confirm that breach.
-	needsBurst := mayExceedLoss || u.hasUncertainHeavyLoss(now, path)
+	// The packets of all paths on a blamed uplink add to its estimate, so none of them needs a burst.
+	needsBurst := mayExceedLoss && !path.Estimate.LossScope.IsUplink() || u.hasUncertainHeavyLoss(now, path)
 	switch {
 	case !needsBurst && u.strictest.IsMetBy(&bounds), !s.requestAttempt(now, u.path.Site, purposeMarginalPath, path):
 	case needsBurst:
