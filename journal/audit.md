@@ -272,7 +272,6 @@ Five seeds with 70 real processes had violations. Their records were not kept, s
 three times in 330 ms. Since build B no other offer replaces it for 1.1 s, and 22 of 22 runs had no violation.
 
 Builds A and B are development builds after release 0.2, whose changes the history combines in `5ccd30b`.
-three times in 330 ms. Since 0b3346c no other offer replaces it for 1.1 s, and 22 of 22 runs had no violation.
 
 ## Combined faults with real packets
 

@@ -109,14 +109,15 @@ func (i *Installer) SetRoutes(routes *rib.Table) {
 	}
 }
 
-// followRoutes updates learnedTable. It reads that table only after a pass.
+// followRoutes updates learnedTable. It reads that table only after a pass or an edit of the inventory.
 func (i *Installer) followRoutes(ctx context.Context) error {
 	pass, routes := i.result.Load(), i.routes.Load()
 	if pass == nil || routes == nil {
 		return nil
 	}
 	installed, isKnown := i.learned.GetInstalledPlan()
-	if !isKnown || installed.pass != pass {
+	// The changes of another inventory take a comparison of all routes, and this table has only those within the local prefixes.
+	if !isKnown || installed.pass != pass || !routes.SharesInventory(installed.routes.Config) {
 		return i.learned.ReplaceRoutes(ctx, newLearnedPlan(pass, routes))
 	}
 	next := installed
