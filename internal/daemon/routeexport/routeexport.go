@@ -34,7 +34,7 @@ type Reachability interface{ IsReachable(site mesh.SiteID) bool }
 type Options struct {
 	Site  mesh.SiteID
 	Table uint32
-	// DefaultDeviceName is that of the default segment.
+	// DefaultDeviceName is that of the default segment. The routes of every segment lead to it, because the other devices outlast a crash.
 	DefaultDeviceName string
 	// ReportError receives the failure of an update of the table, which is repeated.
 	ReportError func(err error)
@@ -148,16 +148,12 @@ func (e *Exporter) replaceRoutes(ctx context.Context) error {
 	if current == nil {
 		return nil
 	}
-	deviceName := e.options.DefaultDeviceName
-	if segment := current.routes.Segment; segment != mesh.DefaultSegment {
-		deviceName = mesh.GetSegmentDeviceName(segment)
-	}
 	links, err := uplink.ReadLinks()
 	if err != nil {
-		return fmt.Errorf("find device %s: %w", deviceName, err)
+		return fmt.Errorf("find device %s: %w", e.options.DefaultDeviceName, err)
 	}
 	next := plan{input: *current, site: e.options.Site}
-	if device, exists := (uplink.Binding{Interface: deviceName}).SelectLink(links); exists && device.IsUp {
+	if device, exists := (uplink.Binding{Interface: e.options.DefaultDeviceName}).SelectLink(links); exists && device.IsUp {
 		next.target = rtnl.Target{Type: rtnl.RouteUnicast, LinkIndex: device.Index}
 	}
 	return e.writer.ReplaceRoutes(ctx, next)

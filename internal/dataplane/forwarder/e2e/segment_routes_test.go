@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -43,4 +44,8 @@ func TestSegmentsImportAndExportTheirOwnRoutes(t *testing.T) {
 	waitForExport(112, true)
 	m.submitEdit(m.client, "settings unset --site site-6 routes.segments.guest.export_table --allow all")
 	waitForExport(112, false)
+	m.server.gateway.runScript("ip route add %s via 10.0.3.2 dev cards table 110", prefix)
+	waitForExport(111, true)
+	_ = m.client.daemon.stopWithSignal(os.Kill) // The segment's device stays, but a router must stop using this gateway.
+	waitForExport(111, false)
 }
