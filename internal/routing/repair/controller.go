@@ -102,5 +102,5 @@ func (c *Controller) Tick(now mesh.Time) {
 	c.reviewTime = now.Add(reviewInterval)
 	c.deleteGrants(func(held *heldGrant) bool { return now >= held.expiryTime || held.monitor.IsRemoved() })
 	c.reviewEpisodes(now)
-	c.rates = c.sumRates()
+	c.rates = c.sumRepairRates()
 }

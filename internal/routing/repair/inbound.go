@@ -272,7 +272,7 @@ func (c *Controller) sendGrant(now mesh.Time, e *episode) {
 	if now.Sub(e.sendTime) >= grantLifetime {
 		e.sent = wire.RepairGrant{}
 	}
-	if next.Level > e.sent.Level && !c.options.ReserveRate(now, path.Local, estimateAddedRate(c.options.MeasureRates(path), next)) {
+	if next.Level > e.sent.Level && !c.admitGrant(now, path, &next) {
 		next.Level = e.sent.Level
 	}
 	switch isCongested := now < e.congestionEndTime; {
@@ -295,6 +295,13 @@ func (c *Controller) sendGrant(now mesh.Time, e *episode) {
 	c.options.Peers.Send(now, path, mesh.Routine, c.buffer)
 }
 
+// admitGrant reports whether grant would repair any of the flows on path, and the local uplink has room for that.
+func (c *Controller) admitGrant(now mesh.Time, path mesh.Path, grant *wire.RepairGrant) bool {
+	rates := c.options.MeasureRates(path)
+	_, defersAll := listDeferredPriorities(&rates, grant)
+	return !defersAll && c.options.ReserveRate(now, path.Local, estimateAddedRate(rates, *grant))
+}
+
 func selectRenewalInterval(grant wire.RepairGrant) time.Duration {
 	if grant.Loss >= 2*onsetLoss {
 		return lossyRenewalInterval
@@ -305,12 +312,9 @@ func selectRenewalInterval(grant wire.RepairGrant) time.Duration {
 // estimateAddedRate returns about the rate of the repair that grant admits for flows with rates. Few flows need parity.
 func estimateAddedRate(rates Rates, grant wire.RepairGrant) units.Rate {
 	const parityShare = 0.1
-	share, total := 2*grant.Loss, units.Rate(0)
+	share := 2 * grant.Loss
 	if grant.Level == wire.RepairFull {
 		share += parityShare
 	}
-	for _, rate := range rates {
-		total += rate
-	}
-	return max(units.Rate(share*float64(total)), 1)
+	return max(units.Rate(share*float64(sumRates(rates[:]))), 1)
 }

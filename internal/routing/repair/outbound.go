@@ -96,7 +96,11 @@ func (c *Controller) measureConditions(now mesh.Time, held *heldGrant, rates *Ra
 	if previous := held.conditions.roundTrip; previous != 0 && held.Level == wire.RepairRetransmission {
 		next.roundTrip = min(next.roundTrip, previous) // The receiver's hold must not grow with the queue.
 	}
+	deferred, _ := listDeferredPriorities(rates, &held.RepairGrant)
 	for priority, rate := range rates {
+		if deferred.Contains(priority) {
+			continue
+		}
 		isCritical := priority <= policy.LowestCriticalPriority
 		if held.Level >= wire.RepairRetransmission || isCritical || rate <= maxLightRate {
 			next.retransmitted = next.retransmitted.With(priority)
@@ -142,7 +146,7 @@ func (c *Controller) GetPlan(path mesh.Path) *mesh.RepairPlan {
 // GetRates returns an estimate of the rate of the repair that each local uplink sends, as of the latest review.
 func (c *Controller) GetRates() [mesh.MaxUplinks]units.Rate { return c.rates }
 
-func (c *Controller) sumRates() (rates [mesh.MaxUplinks]units.Rate) {
+func (c *Controller) sumRepairRates() (rates [mesh.MaxUplinks]units.Rate) {
 	for _, held := range c.grants {
 		if held.plan != nil {
 			rates[held.monitor.Path.Local] += held.rate
