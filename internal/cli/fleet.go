@@ -61,10 +61,10 @@ func (o *globalOptions) printSiteHealth(command *cobra.Command, site string) err
 }
 
 func formatHealth(health *pathmeshv1.SiteHealth) string {
-	if health.State == "degraded" {
+	if health.GetState() == "degraded" {
 		return "degraded: " + health.Summary
 	}
-	return cmp.Or(health.Summary, health.State)
+	return cmp.Or(health.GetSummary(), health.GetState())
 }
 
 type fleetOutput struct {

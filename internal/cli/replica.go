@@ -101,7 +101,7 @@ an edit: version numbers would be used again. Use 'pathmesh replica restore' for
 			})
 		},
 	}
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this `duration` for the gateway to start and the group to form, and fail if it has not")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this `duration` for the group to form, and fail if it has not")
 	return command
 }
 

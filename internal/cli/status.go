@@ -61,9 +61,7 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 		output.writeRow("Gateways:", strings.Join(status.ClusterGateways, ", "))
 	}
 	output.writeRow("State:", state)
-	if status.Health != nil { // A gateway of the previous release sends none.
-		output.writeRow("Health:", formatHealth(status.Health))
-	}
+	output.writeRow("Health:", formatHealth(status.Health))
 	output.writeRow("Configuration:", configuration)
 	if status.ReleaseWarning != "" {
 		output.writeRow("Warning:", status.ReleaseWarning)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -73,7 +74,14 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	d.startBreakout(dataPlane)
 	d.followForwarderSettings(dataPlane, devices)
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
+	d.attachForwarder(adapter, connections, observePeer)
+	d.advanceForwarderWithCore(startReading)
+	return nil
+}
 
+// attachForwarder connects the data plane and the core, in the core's first step.
+func (d *daemon) attachForwarder(adapter *legacy.PacketAdapter, connections conntrack.Options, observePeer transport.PeerObserver) {
+	dataPlane, codec := d.dataPlane, d.codec
 	d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
 		// A first start in a new mesh has had no connection to lose.
 		connections.HasLostState = connections.HasLostState && (!d.isNewMesh || !g.ConfigPlane().HasLostData())
@@ -89,6 +97,11 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		g.SetDataPlane(dataPlane)
 		g.SetAcceptsCopies(true)
 	})
+}
+
+// advanceForwarderWithCore gives the data plane the result of each step of the core. After the first, it calls startReading.
+func (d *daemon) advanceForwarderWithCore(startReading func()) {
+	dataPlane, codec := d.dataPlane, d.codec
 	finishStart := sync.OnceFunc(func() {
 		if len(d.gateway.Config().ListSiteSegments(d.site)) > 1 {
 			time.AfterFunc(segmentDeviceTimeout, startReading)
@@ -103,7 +116,6 @@ func (d *daemon) startForwarder(settingsPath string) error {
 			g.Transport().RequestRekey(now, site)
 		}
 	})
-	return nil
 }
 
 func isCatchingUp(g *gateway.Gateway) bool {

@@ -391,7 +391,8 @@ func TestEditsResumeWithTwoEmptyDisksBesideReplicaThatNeverJoined(t *testing.T) 
 	c.checkRecovery()
 }
 
-// After a mistaken founding command, the five pass for a new mesh until a branch reports version 4. A backup must then not count beside four complete logs.
+// After a mistaken founding command, the five pass for a new mesh until a branch reports version 4.
+// A backup must then not count beside four complete logs.
 func TestEvidenceOfEarlierGroupVoidsFirstGroupRecord(t *testing.T) {
 	c := newEditedCluster(t)
 	first, backup := c.nodes[0], c.nodes[0].disk.Clone()

@@ -30,7 +30,7 @@ type RaftMessage struct {
 	Data    []byte `cbor:"2,keyasint"`
 	// Timestamp, in a heartbeat response, is the follower's clock. A heartbeat echoes the last one that its sender received.
 	Timestamp mesh.Time `cbor:"3,keyasint,omitzero"`
-	// Tunnels accompanies a heartbeat response. A release that does not know it ignores it, and sends none.
+	// Tunnels accompanies a heartbeat response.
 	Tunnels *TunnelReport `cbor:"6,keyasint,omitzero"`
 	// LeaderTimestamp, in a heartbeat, is the leader's clock. The response echoes it, except that of an older release.
 	LeaderTimestamp mesh.Time `cbor:"5,keyasint,omitzero"`

@@ -22,7 +22,7 @@ func TestLearnedPrefixWithinALocalOneKeepsTheLongestMatch(t *testing.T) {
 	active := configtest.ApplyText(t, declareAddressSpace(t, configtest.New(t, 6)),
 		"update site site-1 permitted_prefixes=10.64.0.0/10,172.16.0.0/12,fd00:64::/32;"+
 			"update site site-6 prefixes=10.0.6.0/24,10.64.0.0/12,10.64.1.64/26,fd00:6::/64,fd00:64::/32 permitted_prefixes=10.64.0.0/12")
-	installer, routes := newTestInstaller(t, options, active), rib.New(active)
+	installer, routes := newTestInstaller(t, options, active), rib.NewForSite(active, 0)
 	installer.SetConfig(active, false)
 	installer.Reconcile()
 	announceRoutes := func(site mesh.SiteID, prefixes string) {

@@ -38,7 +38,7 @@ func newFixture(tb testing.TB) *fixture {
 	exporter.writer.Conn = conn
 	active := configtest.ApplyText(tb, configtest.NewWithAddressSpace(tb, 6), "update site site-1 permitted_prefixes=100.0.0.0/8,fd00::/16;"+
 		"update site site-2 permitted_prefixes=100.0.0.0/8; update site site-6 permitted_prefixes=100.0.0.0/8")
-	f := &fixture{exporter, tb, active, rib.New(active)}
+	f := &fixture{exporter, tb, active, rib.NewForSite(active, 0)}
 	f.SetRoutes(f.routes.Table(mesh.DefaultSegment), silentSite(0))
 	if err := f.replaceRoutes(tb.Context()); err != nil {
 		tb.Fatal(err)

@@ -24,7 +24,7 @@ var errHubChangePending = errors.New("an earlier change of a replica or a relay 
 // voterReport is the last heartbeat response of a voter.
 type voterReport struct {
 	time    mesh.Time
-	tunnels *wire.TunnelReport // nil from an older release
+	tunnels *wire.TunnelReport
 }
 
 // checkReachability returns an error unless three replicas are proven to reach each other after the step from previous to next.
@@ -45,7 +45,7 @@ func (m *member) checkReachability(now mesh.Time, previous, next *config.Config)
 	var voters []mesh.SiteID
 	for index, report := range m.voterReports {
 		isFresh := report.time > r.tunnels.startTime && now.Sub(report.time) < contactTimeout
-		if isFresh && (report.tunnels == nil || report.tunnels.HubDigest == digest) {
+		if isFresh && report.tunnels != nil && report.tunnels.HubDigest == digest {
 			voters, proof.reports[r.sites[index]] = append(voters, r.sites[index]), report.tunnels
 		}
 	}
@@ -68,7 +68,7 @@ func (m *member) checkReachability(now mesh.Time, previous, next *config.Config)
 // reachabilityProof judges the replicas' reports, which were made under previous, for next.
 type reachabilityProof struct {
 	previous, next *config.Config
-	reports        map[mesh.SiteID]*wire.TunnelReport // nil for a site that does not report
+	reports        map[mesh.SiteID]*wire.TunnelReport // of the voters; a relay has none
 }
 
 func (p *reachabilityProof) keepsNoUplink(site mesh.SiteID) bool {

@@ -3,7 +3,7 @@
 // Each site signs its whole set of routes in each segment with a sequence number (origin.go), and every gateway keeps the newest sets
 // (database.go), also on disk (storage.go). Any gateway may pass a set on, because none can forge one. Gateways synchronize
 // over a few links (topology.go). A link has one update in flight, which holds the difference between what the neighbor last
-// acknowledged and the present (link.go). So nothing queues during a split, and a link without changes is silent.
+// acknowledged and the present (link.go, update.go). So nothing queues during a split, and a link without changes is silent.
 // A withdrawal also goes directly to the peers that still use the route (notice.go).
 //
 // A mesh in which no site has permitted prefixes has no links. The package does no I/O and is not safe for concurrent use.

@@ -83,7 +83,7 @@ func TestOnlyNewerSignedAnnouncementsApply(t *testing.T) {
 		"delta of unknown base":  {modify(sign(6, 11, second), toDelta(8, first.Toggle(second))), first},
 		"beyond the route limit": {sign(6, 11, rib.NewSet(oversized...)), first},
 	} {
-		s := New(1, Options{Site: 7, Config: active, RIB: rib.New(active), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
+		s := New(1, Options{Site: 7, Config: active, RIB: rib.NewForSite(active, 0), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory()})
 		s.applyRecord(sign(6, 10, first), 1)
 		if s.applyRecord(testCase.received, 1); s.database.getRoutes(rib.Origin{Site: 6}) != testCase.expectedRoutes {
 			t.Errorf("%s: routes %x, expected %x", name, s.database.getRoutes(rib.Origin{Site: 6}), testCase.expectedRoutes)
@@ -117,7 +117,7 @@ func TestPeersOfEarlierReleaseGetNoMessage(t *testing.T) {
 	for _, level := range []config.FeatureLevel{config.LevelRoutes - 1, config.LevelRoutes} {
 		network := &levelNetwork{level: level}
 		s := New(1, Options{
-			Site: 7, Config: active, RIB: rib.New(active), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
+			Site: 7, Config: active, RIB: rib.NewForSite(active, 0), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
 		})
 		for now := mesh.Time(1); now < mesh.Time(10*time.Second); now = now.Add(50 * time.Millisecond) {
 			s.Advance(now)
@@ -156,7 +156,7 @@ func TestOneUpdateCostsABoundedNumberOfSignatures(t *testing.T) {
 	}
 	network := new(answerNetwork)
 	s := New(1, Options{
-		Site: 7, Config: active, RIB: rib.New(active), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
+		Site: 7, Config: active, RIB: rib.NewForSite(active, 0), Network: network, Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
 	})
 	s.HandleMessage(1, 1, (&message{messageType: messageHello, serial: 1, epoch: 1, hold: holdPermanent}).encode())
 	s.HandleMessage(1, 1, update.encode())
@@ -181,7 +181,8 @@ func TestOneUpdateCostsABoundedNumberOfSignatures(t *testing.T) {
 func TestOvertakenHelloDoesNotEndALink(t *testing.T) {
 	active := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=100.0.0.0/8")
 	s := New(1, Options{
-		Site: 1, Config: active, RIB: rib.New(active), Network: new(answerNetwork), Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
+		Site: 1, Config: active, RIB: rib.NewForSite(active, 0), Network: new(answerNetwork),
+		Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(),
 	})
 	overtaken := (&message{messageType: messageHello, serial: 1, epoch: 1, isReply: true}).encode()
 	s.HandleMessage(1, 7, (&message{messageType: messageHello, serial: 2, epoch: 1, hold: holdPermanent}).encode())

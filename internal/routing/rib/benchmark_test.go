@@ -44,7 +44,7 @@ func newLargeRIB(b *testing.B) (*config.Config, *rib.RIB) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	routes := rib.New(genesis)
+	routes := rib.NewForSite(genesis, 0)
 	routes.SetAnnouncement(rib.Origin{Site: 1}, newLargeSet(largeRouteCount))
 	routes.Commit()
 	return genesis, routes

@@ -89,10 +89,7 @@ type siteChange struct {
 	isAdded bool
 }
 
-// New returns a RIB with the static routes of all segments of active.
-func New(active *config.Config) *RIB { return NewForSite(active, 0) }
-
-// NewForSite is New for the segments that site has. The tables of the others are empty.
+// NewForSite returns a RIB with the static routes of the segments that site has, or of all if site is 0. The tables of the others are empty.
 func NewForSite(active *config.Config, site mesh.SiteID) *RIB {
 	r := &RIB{site: site, config: active, names: &localNames{site: site}}
 	r.rebuildTables()

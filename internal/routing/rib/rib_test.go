@@ -102,7 +102,7 @@ func checkChanges(t *rapid.T, previous, next *rib.Table) {
 }
 
 func TestChangesOfALargeTableListOnlyTheirPrefixes(t *testing.T) {
-	routes := rib.New(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16"))
+	routes := rib.NewForSite(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16"), 0)
 	var announced []netip.Prefix
 	for index := range 10_000 {
 		announced = append(announced, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 64, byte(index >> 8), byte(index)}), 32))
@@ -177,7 +177,7 @@ func newSet(prefixes ...string) rib.Set {
 
 func TestRoutesOutsidePermittedPrefixesAreCounted(t *testing.T) {
 	base := configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7), "update site site-6 permitted_prefixes=10.64.0.0/16,fd00::/16")
-	routes := rib.New(base)
+	routes := rib.NewForSite(base, 0)
 	routes.SetAnnouncement(rib.Origin{Site: 6}, newSet("10.64.0.0/16", "10.64.9.0/24", "fd00:1::/48", "10.64.0.0/15", "10.0.7.0/25", "::/0"))
 	if actual, expected := routes.CountRoutes(rib.Origin{Site: 6}), (rib.RouteCounts{Accepted: 3, Refused: 3}); actual != expected {
 		t.Errorf("counts %+v, expected %+v", actual, expected)
@@ -203,8 +203,8 @@ func TestPlannedSiteYieldsToEnclosingRoute(t *testing.T) {
 }
 
 func TestLookupDoesNotAllocate(t *testing.T) {
-	routes := rib.New(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7),
-		"update site site-6 permitted_prefixes=10.64.0.0/16; update site site-7 permitted_prefixes=10.64.0.0/16"))
+	routes := rib.NewForSite(configtest.ApplyText(t, configtest.NewWithAddressSpace(t, 7),
+		"update site site-6 permitted_prefixes=10.64.0.0/16; update site site-7 permitted_prefixes=10.64.0.0/16"), 0)
 	routes.SetAnnouncement(rib.Origin{Site: 6}, newSet("10.64.1.0/24"))
 	routes.SetAnnouncement(rib.Origin{Site: 7}, newSet("10.64.1.0/24"))
 	routes.Commit()

@@ -25,7 +25,7 @@ func newBranchSpeaker(t *testing.T) (*Speaker, record) {
 	signed := record{origin: rib.Origin{Site: 6}, sequence: 1, form: formFull, routes: newTestSet("100.1.0.0/16")}
 	copy(signed.signature[:], ed25519.Sign(configtest.SiteKey(6).SigningKey(), encodeStatement(active.MeshID, signed.origin, 1, signed.routes)))
 	return New(1, Options{
-		Site: 7, Config: active, RIB: rib.New(active), Network: &answerNetwork{levelNetwork: levelNetwork{level: config.LevelRoutes}},
+		Site: 7, Config: active, RIB: rib.NewForSite(active, 0), Network: &answerNetwork{levelNetwork: levelNetwork{level: config.LevelRoutes}},
 		Random: rand.New(rand.NewPCG(1, 1)), Storage: store.NewMemory(), Executor: idleExecutor{},
 	}), signed
 }
