@@ -132,7 +132,8 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 3000169 | P4 | It ran with the cut-off at 2.9 s, and was placed 4.5 s after its request | It passes with [the one rule](default-order.md) |
 | 3000198 | P5 | A standby with a round trip of 2.7 s was down at each test, and was replaced and chosen again | Fixed: such a tunnel is no standby |
 | 3000214 | P2, P4 | The peer stopped while its answer was on a slower path than the restored one | Fixed in the checker |
-| 3000246, 3000281, 3000285, 4000040 | `availability` | A tuple waited for a silent site after a first boot, a restart that followed a reboot, or a pause | Fixed in the checker |
+| 3000246, 3000281, 3000285, 3000355, 4000040, 4000146 | `availability` | A tuple waited for a silent site after a restart that closely followed a boot, after a late catch-up, or after a pause | Fixed in the checker |
+| 3000466 | P4 | A resumed site answered buffered requests during a partition, which began the check. When it returned, a later tunnel confirmed its recovery 2 ms before the preferred one | Fixed: a tunnel that has answered gets its second round trip |
 | 4000025 | P6 | The history joined the deliveries of two processes, so the second of P6 began before a packet could arrive | Fixed in the checker |
 | 4000025 | `failover` | An isolation ended with only a relayed path of 1.1 s. The tunnel to the relay got one probe a second, and the search then waited for the relay's report | Fixed: 2.2 to 2.6 s in the test |
 | 4000025 | `availability` | A flow was refused after 4 s, while the second round trip on a path of 2.4 s was in flight | Fixed |

@@ -72,10 +72,14 @@ func newDefaultCheck(request *Request) defaultCheck {
 
 // getDeadline returns when the check has shown that path is not alive, unless it answers before.
 func (c defaultCheck) getDeadline(path *PathState) mesh.Time {
+	deadline := c.startTime.Add(mesh.MaxRoundTripAge)
 	if path.IsUplinkSilent && !c.followsOutage && path.UplinkSilenceTime < c.startTime {
-		return max(path.UplinkSilenceTime.Add(mesh.MaxRoundTripAge), c.startTime.Add(repairTimeout))
+		deadline = max(path.UplinkSilenceTime.Add(mesh.MaxRoundTripAge), c.startTime.Add(repairTimeout))
 	}
-	return c.startTime.Add(mesh.MaxRoundTripAge)
+	if path.Liveness == LivenessUp { // It has answered, and only lacks the second round trip that confirms the end of its outage.
+		return max(deadline, path.RecoveryTime.Add(path.Timeout))
+	}
+	return deadline
 }
 
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow

@@ -94,6 +94,9 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 	withMeasuredAge := func(age time.Duration) option {
 		return func(s *selector.PathState) { s.MeasuredTime = subtractAge(age) }
 	}
+	withRecoveryAge := func(age time.Duration) option {
+		return func(s *selector.PathState) { s.RecoveryTime = subtractAge(age) }
+	}
 	withRecovery := func(s *selector.PathState) { s.RecoveryTime = s.MeasuredTime }
 	unknown, late := withLiveness(selector.LivenessUnknown), withLiveness(selector.LivenessSuspect)
 	waits := outcome{tests: []mesh.Path{isp}}
@@ -117,6 +120,10 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 		},
 		"first choice answered, and has failed since": {
 			mesh.MaxRoundTripAge, nil, newPath(isp, 10, withLiveness(selector.LivenessFailed), withRoundTripAge(2*time.Second)), takes(mpls),
+		},
+		"first choice has just recovered": {3 * time.Second, nil, newPath(isp, 10, withExpiredRoundTrip, withRecoveryAge(59*time.Millisecond)), waits},
+		"first choice does not confirm that": {
+			3 * time.Second, nil, newPath(isp, 10, withExpiredRoundTrip, withRecoveryAge(60*time.Millisecond)), takes(mpls),
 		},
 		"only a forbidden path answered at first": {3 * time.Second, []option{withMeasuredAge(justBeforeLimit)}, newPath(isp, 0, withDown), waits},
 		"second choice would expire during the wait": {
