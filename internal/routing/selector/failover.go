@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // Flows may wait for a queue, a better path or their turn, as long as the rest of the failover still fits; see hasTimeFor.
@@ -124,11 +125,15 @@ func getExitStartTime(now mesh.Time, group *Group) mesh.Time {
 	return now.Add(min(0, current.getRemainingTime(now)-exitDuration))
 }
 
+// maxCheapRate is the rate of a path's flows up to which a needless dwell time on a metered uplink costs under 8 MB in each direction.
+const maxCheapRate = 2 * units.Mbit
+
 // awaitsQueue reports whether flows stay on a path that is down, because a queue can delay it by more than a second.
 // The likelier a queue is, and the more a needless move would cost, the less time they reserve for the move.
 func awaitsQueue(now mesh.Time, group *Group, plan *Plan) bool {
 	current, target := group.getCurrent(), &plan.Targets[0]
-	isCostlier := target.MeteredCount > current.MeteredCount
+	isCheap := group.PathRate > 0 && group.PathRate <= maxCheapRate
+	isCostlier := target.MeteredCount > current.MeteredCount && !isCheap
 	reserve := max(evacuationDuration, searchTimeout+4*target.Timeout) // target may fail during the move.
 	switch {
 	case group.Policy.IsCritical():

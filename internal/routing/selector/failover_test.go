@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/grant"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // newFailingGroup returns a group on mpls, whose last round trip was just before its test began, age ago.
@@ -84,6 +85,10 @@ func TestFailOver(t *testing.T) {
 		},
 		"but not for a metered one":                    {group: newFailingGroup(bulk, down, earlyAge, newPath(lte, 40)), modify: markLightLocalFault},
 		"it is long before a move to a metered uplink": {group: newFailingGroup(bulk, down, time.Second, newPath(lte, 40))},
+		"unless the flows would cost little there": {
+			group: newFailingGroup(bulk, down, time.Second, newPath(lte, 40)), modify: func(g *selector.Group) { g.PathRate = 20 * units.Kbit },
+			expected: outcome{reason: mesh.ReasonPathFailed, target: lte},
+		},
 		"overflowing queue takes every round trip, but data crosses it": {
 			group: newFailingGroup(bulk, down, lateAge, good), modify: func(g *selector.Group) {
 				g.Paths[0].IsQueueing, g.Paths[0].FailureDeadline = true, subtractAge(time.Second).Add(mesh.FailureTimeout)
