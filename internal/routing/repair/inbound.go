@@ -83,6 +83,8 @@ type episode struct {
 	sendTime    mesh.Time
 	expiryTime  mesh.Time // of the latest grant other than a withdrawal
 	repeatCount int
+	// deferralEndTime is until when the path counts as having only thin streams.
+	deferralEndTime mesh.Time
 }
 
 // HandleDataSample measures the inbound direction of path, and sends its grant if that is due. It must follow the call of rate control.
@@ -272,7 +274,7 @@ func (c *Controller) sendGrant(now mesh.Time, e *episode) {
 	if now.Sub(e.sendTime) >= grantLifetime {
 		e.sent = wire.RepairGrant{}
 	}
-	if next.Level > e.sent.Level && !c.admitGrant(now, path, &next) {
+	if next.Level > e.sent.Level && !c.admitGrant(now, e, &next) {
 		next.Level = e.sent.Level
 	}
 	switch isCongested := now < e.congestionEndTime; {
@@ -295,11 +297,17 @@ func (c *Controller) sendGrant(now mesh.Time, e *episode) {
 	c.options.Peers.Send(now, path, mesh.Routine, c.buffer)
 }
 
-// admitGrant reports whether grant would repair any of the flows on path, and the local uplink has room for that.
-func (c *Controller) admitGrant(now mesh.Time, path mesh.Path, grant *wire.RepairGrant) bool {
-	rates := c.options.MeasureRates(path)
-	_, defersAll := listDeferredPriorities(&rates, grant)
-	return !defersAll && c.options.ReserveRate(now, path.Local, estimateAddedRate(rates, *grant))
+// admitGrant reports whether grant would repair any of the flows of e, and the local uplink has room for that.
+func (c *Controller) admitGrant(now mesh.Time, e *episode, grant *wire.RepairGrant) bool {
+	if now < e.deferralEndTime && isSuspicion(grant) {
+		return false
+	}
+	rates := c.options.MeasureRates(e.monitor.Path)
+	if _, defersAll := listDeferredPriorities(&rates, grant); defersAll {
+		e.deferralEndTime = now.Add(deferralDuration)
+		return false
+	}
+	return c.options.ReserveRate(now, e.monitor.Path.Local, estimateAddedRate(rates, *grant))
 }
 
 func selectRenewalInterval(grant wire.RepairGrant) time.Duration {

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"time"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -12,10 +14,18 @@ import (
 // The critical flows of a path are one stream and the others another. Below these rates, their packets are further apart than their markers.
 const minDenseCriticalRate, minDenseRate = 30 * units.Kbit, 15 * units.Kbit
 
+// deferralDuration is how long the receiver remembers that a path has only thin streams, because summing its flows for each sample is slow.
+const deferralDuration = time.Second
+
+// isSuspicion reports whether neither the path nor its risk groups have shown a loss that needs repair.
+func isSuspicion(grant *wire.RepairGrant) bool {
+	return grant.Evidence != wire.EvidenceMeasured && grant.Loss < onsetLoss
+}
+
 // listDeferredPriorities returns the priorities of the thin streams among rates, if grant rests on a suspicion alone.
 // isComplete means that there are some, and no dense stream.
 func listDeferredPriorities(rates *Rates, grant *wire.RepairGrant) (deferred wire.PrioritySet, isComplete bool) {
-	if grant.Evidence == wire.EvidenceMeasured || grant.Loss >= onsetLoss {
+	if !isSuspicion(grant) {
 		return 0, false
 	}
 	hasDenseStream := false
