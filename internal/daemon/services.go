@@ -130,9 +130,10 @@ func (m *serviceManager) GetServiceStatus(service mesh.ServiceID) (apiserver.Ser
 // decideStatus returns the strongest withdrawal that applies. A drain precedes a failed check, which peers may ignore.
 func (m *serviceManager) decideStatus(service *config.Service) apiserver.ServiceStatus {
 	var routeErrors []error
+	var segmentErr error
 	prefixes := service.Prefixes
 	if service.ID == m.config.GetSiteDestination(m.daemon.site).Service { // The other members may still have the LAN.
-		prefixes = m.config.Site(m.daemon.site).Prefixes
+		prefixes, segmentErr = m.config.Site(m.daemon.site).Prefixes, m.delivery.CheckSegments()
 	}
 	for _, prefix := range prefixes {
 		if err := m.delivery.CheckSegmentPrefix(service.Segment, prefix, m.forwardingFaults); err != nil {
@@ -154,6 +155,8 @@ func (m *serviceManager) decideStatus(service *config.Service) apiserver.Service
 	case len(routeErrors) > 0:
 		// The site may still be the best one, for example if no site has a route to that prefix.
 		status.State, status.Reason = mesh.ServiceUnhealthy, routeErrors[0].Error()
+	case segmentErr != nil: // All segments of a cluster share one service, which the other members may still serve whole.
+		status.State, status.Reason = mesh.ServiceUnhealthy, segmentErr.Error()
 	case healthErr != nil:
 		status.State, status.Reason = mesh.ServiceUnhealthy, fmt.Sprintf("health check failed: %v", healthErr)
 	case missingAddress.IsValid():

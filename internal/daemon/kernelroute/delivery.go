@@ -19,6 +19,7 @@ type Delivery struct {
 	// isForwarded holds those that have a route through an interface other than loopback.
 	isForwarded         map[netip.Prefix]bool
 	isRoutableInSegment map[segmentPrefix]bool // for the site's services in the other segments
+	segmentErr          error
 	// diverted is a part of a LAN's subnet that a carrier's route takes, or invalid.
 	diverted netip.Prefix
 	// SettingErr says what is wrong with the setting lan, and OverlapErr which subnet of a carrier the mesh has too.

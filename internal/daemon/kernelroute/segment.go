@@ -305,6 +305,9 @@ func (p *segmentPlanner) addExports() {
 func (p *segmentPlanner) extendDelivery(delivery *Delivery) {
 	delivery.isRoutableInSegment = make(map[segmentPrefix]bool)
 	for _, segment := range p.segments {
+		if len(segment.LANs) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(segment.lans.bestRoutes)), segment.lans.isWorking) {
+			delivery.segmentErr = fmt.Errorf("no working route to a LAN of segment %q", segment.Name)
+		}
 		for _, route := range segment.lans.bestRoutes {
 			family, name := rtnl.GetFamily(route.Prefix), segment.lans.linkByIndex[route.NextHops[0].LinkIndex].Name
 			if !slices.Contains(delivery.ForwardingInterfaces[family], name) {
@@ -327,6 +330,14 @@ func (p *segmentPlanner) extendDelivery(delivery *Delivery) {
 				"correct the setting lan, or run 'pathmesh site set %s segments.%s.prefixes=PREFIX'", lan.Interface, lan.Segment, site.Name, lan.Segment)
 		}
 	}
+}
+
+// CheckSegments returns an error if all LANs of a segment other than the default one are down. It returns nil if d is nil.
+func (d *Delivery) CheckSegments() error {
+	if d == nil {
+		return nil
+	}
+	return d.segmentErr
 }
 
 type segmentPrefix struct {

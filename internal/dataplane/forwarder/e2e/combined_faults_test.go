@@ -282,16 +282,18 @@ func (r *combinedRun) withdrawRoutes(gateway *testSite) func() {
 	}
 }
 
-// failLAN takes the carrier from all LANs of gateway.
+// failLAN takes the carrier from one LAN of gateway, or from all.
 func (r *combinedRun) failLAN(gateway *testSite) func() {
+	segments := [][]string{segmentNames, segmentNames[:1], segmentNames[1:2], segmentNames[2:]}[r.random.IntN(4)]
+	r.logStep("no carrier in %v", segments)
 	setPorts := func(state string) {
 		for _, host := range r.hosts {
-			if host.site.id == getSiteID(gateway) {
+			if host.site.id == getSiteID(gateway) && slices.Contains(segments, host.segment) {
 				host.runScript("ip link set dev port%d %s", gateway.id, state)
 			}
 		}
 	}
-	r.episode.lostLANs[gateway] = append(r.episode.lostLANs[gateway], segmentNames...)
+	r.episode.lostLANs[gateway] = append(r.episode.lostLANs[gateway], segments...)
 	setPorts("down")
 	return func() { setPorts("up") }
 }
@@ -326,7 +328,6 @@ func (r *combinedRun) addCarrierRoutes(gateway *testSite) func() {
 		script += fmt.Sprintf("\nip route VERB fd00:%[1]d::/65 dev isp table %[2]s || true", id, table)
 	}
 	r.episode.disturbed[gateway] = true
-	r.episode.lostLANs[gateway] = append(r.episode.lostLANs[gateway], "default")
 	gateway.gateway.runScript("%s", strings.ReplaceAll(script, "VERB", "add"))
 	return func() { gateway.gateway.runScript("%s", strings.ReplaceAll(script, "VERB", "delete")) }
 }

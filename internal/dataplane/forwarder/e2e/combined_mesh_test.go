@@ -191,6 +191,9 @@ func (m combinedMesh) followExportedRoutes(host segmentHost, table int) {
 	for ; m.tb.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 		exported := map[string][]netip.Addr{}
 		for index, handle := range handles {
+			if port, err := router.LinkByName(fmt.Sprint("port", members[index].id)); err != nil || port.Attrs().Flags&net.FlagUp == 0 {
+				continue // BFD would time out.
+			}
 			for familyIndex, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
 				routes, _ := handle.RouteListFiltered(family, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE)
 				for _, route := range routes {

@@ -225,15 +225,16 @@ func (r *combinedRun) isReachable(id mesh.SiteID, flow *recordedFlow) bool {
 	gateways := r.listGateways(id)
 	// The router keeps sending to a member that hangs, or that lacks only the uplink which a policy permits.
 	if slices.ContainsFunc(gateways, func(gateway *testSite) bool {
-		return e.paused[gateway] || e.disturbed[gateway] || flow.destination.Port() == repairedPort && slices.Contains(e.failedUplinks[gateway], "isp") ||
-			len(e.lostLANs[gateway]) > 0 && (flow.isShared() || slices.Contains(e.lostLANs[gateway], flow.client.segment))
+		return e.paused[gateway] || e.disturbed[gateway] || flow.destination.Port() == repairedPort && slices.Contains(e.failedUplinks[gateway], "isp")
 	}) {
 		return false
 	}
 	needsAnnouncement := isServer && slices.Contains(combinedTargets.learned, flow.destination.Addr())
 	isUsable := func(gateway *testSite) bool {
 		hasUplink := slices.ContainsFunc(uplinks, func(uplink string) bool { return !slices.Contains(e.failedUplinks[gateway], uplink) })
-		return hasUplink && !e.stopped[gateway] && (!needsAnnouncement || !e.withdrawn[gateway])
+		lostLANs := e.lostLANs[gateway]
+		hasLAN := !slices.Contains(lostLANs, flow.client.segment) && (!flow.isShared() || !slices.Contains(lostLANs, "default"))
+		return hasUplink && hasLAN && !e.stopped[gateway] && (!needsAnnouncement || !e.withdrawn[gateway])
 	}
 	return slices.Contains(e.splitSide, id) == slices.Contains(e.splitSide, flow.client.site.id) && slices.ContainsFunc(gateways, isUsable)
 }
@@ -251,6 +252,8 @@ func (r *combinedRun) getOutageLimit(flow *recordedFlow) (limit time.Duration) {
 	switch {
 	case r.mayFail(flow) || lacksHub || !r.isReachable(flow.client.site.id, flow) || e.hasDenial && flow.destination.Port() == toggledPort:
 		return 0
+	case flow.client.site.id == clusterSite && slices.Contains(flow.servers, restrictedSite) && len(e.lostLANs) > 0:
+		return 0 // Its replies may reach a member that has not seen it, which a one-way denial does not permit for UDP.
 	case flow.kind == streamFlow: // Its retransmission timeout doubles.
 		return 0
 	case len(flow.servers) == 0 && flow.client.site.id == clusterSite: // Its default route leads to one member.
