@@ -27,6 +27,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -88,7 +89,7 @@ type daemon struct {
 	delivery atomic.Pointer[kernelroute.Delivery] // nil without a forwarder
 
 	routeInstaller *kernelroute.Installer // nil without a forwarder
-	devices        *forwarder.DeviceSet   // likewise
+	devices        *tundevice.Set         // likewise
 	dataPlane      *forwarder.Forwarder   // likewise
 	codec          *datapath.Codec        // likewise
 	inherited      *Inheritance

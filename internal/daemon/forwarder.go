@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/legacy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -32,11 +33,11 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	}
 	d.adoptGuardFile(settingsPath)
 	mtu := cmp.Or(settings.MTU, forwarder.DefaultMTU)
-	device, err := forwarder.OpenDevice(settings.Device, mtu, d.inherited.queues)
+	device, err := tundevice.Open(settings.Device, mtu, d.inherited.queues)
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", err)
 	}
-	devices := forwarder.NewDeviceSet(device, d.inherited.queues)
+	devices := tundevice.NewSet(device, d.inherited.queues)
 	d.devices = devices
 	observePeer, err := d.startRouteInstaller(devices.Repair)
 	if err != nil {
@@ -55,7 +56,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		Wake: d.loop.Wake, OnEvent: d.loop.PublishForwarderEvent, Adapter: adapter,
 		GetSegmentRoutes:  func(segment mesh.SegmentID) *rib.Table { return d.gateway.Routes().Table(segment) },
-		OpenSegmentDevice: devices.OpenSegmentDevice,
+		OpenSegmentDevice: func(segment mesh.SegmentID) (forwarder.Device, error) { return devices.OpenSegmentDevice(segment) },
 		OnStrayPacket: func(now mesh.Time, packet forwarder.StrayPacket) {
 			d.gateway.Speaker().HandleStrayPacket(now, packet.Sender, packet.Segment, packet.Destination)
 		},

@@ -18,7 +18,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
-	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/systemd"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -116,7 +116,7 @@ func (h *handover) keepState() error {
 // Inheritance is what the previous program has left, if anything.
 type Inheritance struct {
 	state  handoverState
-	queues *forwarder.InheritedQueues
+	queues *tundevice.InheritedQueues
 	ports  *uplink.InheritedPorts
 	// previousProgram is nil once this program has started.
 	previousProgram *os.File
@@ -148,7 +148,7 @@ func newInheritance(descriptors []int) *Inheritance {
 		return inherited.takeRegularFile(descriptor)
 	})
 	inherited.ports, descriptors = uplink.NewInheritedPorts(inherited.state.Ports, descriptors)
-	queues, others := forwarder.NewInheritedQueues(descriptors)
+	queues, others := tundevice.NewInheritedQueues(descriptors)
 	var closing sync.WaitGroup
 	for _, descriptor := range others {
 		closing.Go(func() { _ = unix.Close(descriptor) })

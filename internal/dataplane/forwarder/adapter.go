@@ -4,7 +4,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
-	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -48,9 +47,6 @@ func (w *ingress) handleAdapterProbe(route datapath.Route, payload []byte) {
 		}
 	}
 }
-
-// DefaultRoutes returns the routes of the default segment, which is the only one of a PeerAdapter. It is safe for concurrent use.
-func (f *Forwarder) DefaultRoutes() *rib.Table { return f.getRoutes(mesh.DefaultSegment) }
 
 // SendProbe sends a payload of the PeerAdapter on path. It must be called on the core's goroutine.
 func (f *Forwarder) SendProbe(path mesh.Path, payload []byte) {

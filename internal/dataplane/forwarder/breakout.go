@@ -13,33 +13,33 @@ import (
 // The methods in this file are safe for concurrent use.
 
 // SetBreakoutQueue sets the queue that holds the packets of ScheduleBreakout for uplink. It must precede the first of those.
-func (f *Forwarder) SetBreakoutQueue(uplink mesh.UplinkIndex, queue *nfqueue.Queue) {
-	f.uplinks[uplink].breakoutVerdicts.Store(queue.NewVerdicts())
+func (s *uplinkSet) SetBreakoutQueue(uplink mesh.UplinkIndex, queue *nfqueue.Queue) {
+	s.uplinks[uplink].breakoutVerdicts.Store(queue.NewVerdicts())
 }
 
 // ScheduleBreakout reports whether the caller must accept a packet on scheduler.BreakoutPath at once. Otherwise the Forwarder gives its verdict.
-func (f *Forwarder) ScheduleBreakout(now mesh.Time, uplink mesh.UplinkIndex, label *scheduler.Label) (isAdmitted bool) {
-	if isAdmitted = f.uplinks[uplink].admitPacket(now, label); !isAdmitted {
-		f.uplinks[uplink].enqueuePacket(now, label, nil)
+func (s *uplinkSet) ScheduleBreakout(now mesh.Time, uplink mesh.UplinkIndex, label *scheduler.Label) (isAdmitted bool) {
+	if isAdmitted = s.uplinks[uplink].admitPacket(now, label); !isAdmitted {
+		s.uplinks[uplink].enqueuePacket(now, label, nil)
 	}
 	return isAdmitted
 }
 
 // HandleBreakoutDelay takes the time by which a round trip to the Internet that began at sendTime exceeded the shortest.
-func (f *Forwarder) HandleBreakoutDelay(now mesh.Time, uplink mesh.UplinkIndex, sendTime mesh.Time, delay time.Duration) {
-	f.uplinks[uplink].handleRateAnswer(now, scheduler.BreakoutPath, scheduler.Answer{SendTime: sendTime, ArrivalTime: sendTime.Add(delay)})
+func (s *uplinkSet) HandleBreakoutDelay(now mesh.Time, uplink mesh.UplinkIndex, sendTime mesh.Time, delay time.Duration) {
+	s.uplinks[uplink].handleRateAnswer(now, scheduler.BreakoutPath, scheduler.Answer{SendTime: sendTime, ArrivalTime: sendTime.Add(delay)})
 }
 
 // TakeReceivedSize returns the wire bytes of the mesh's data packets that have arrived by uplink since the last call.
-func (f *Forwarder) TakeReceivedSize(uplink mesh.UplinkIndex) int {
-	return int(f.uplinks[uplink].receivedSize.Swap(0))
+func (s *uplinkSet) TakeReceivedSize(uplink mesh.UplinkIndex) int {
+	return int(s.uplinks[uplink].receivedSize.Swap(0))
 }
 
 // HasCriticalPackets reports whether uplink has lately sent one, of the mesh or of breakout.
-func (f *Forwarder) HasCriticalPackets(now mesh.Time, uplink mesh.UplinkIndex) bool {
-	f.uplinks[uplink].mutex.Lock()
-	defer f.uplinks[uplink].mutex.Unlock()
-	return f.uplinks[uplink].scheduler.HasCriticalPackets(now)
+func (s *uplinkSet) HasCriticalPackets(now mesh.Time, uplink mesh.UplinkIndex) bool {
+	s.uplinks[uplink].mutex.Lock()
+	defer s.uplinks[uplink].mutex.Unlock()
+	return s.uplinks[uplink].scheduler.HasCriticalPackets(now)
 }
 
 // takeBreakoutLocked moves the packets that the kernel holds out of the batch, and collects those that the scheduler has dropped.

@@ -34,8 +34,11 @@ type flowCopies struct {
 	activityTime mesh.Time
 }
 
-// copyStates holds the flowCopies of all flows. It is safe for concurrent use.
-type copyStates [copyShardCount]copyShard
+// copyLedger limits and counts the copies of each flow. It is safe for concurrent use.
+type copyLedger struct {
+	copyShards [copyShardCount]copyShard
+	copyTotals copyTotals
+}
 
 type copyShard struct {
 	mutex    sync.Mutex
@@ -50,8 +53,8 @@ type copyTotals struct {
 }
 
 // lockShard takes the hashKey of a flow.
-func (s *copyStates) lockShard(flowID uint64) *copyShard {
-	shard := &s[flowID%copyShardCount]
+func (l *copyLedger) lockShard(flowID uint64) *copyShard {
+	shard := &l.copyShards[flowID%copyShardCount]
 	shard.mutex.Lock()
 	return shard
 }
@@ -73,37 +76,32 @@ func (s *copyShard) ensureFlowLocked(now mesh.Time, key *mesh.ConnectionKey) *fl
 }
 
 // reserveCopy reports whether a flow may send a copy of packetSize bytes, and counts the outcome.
-func (f *Forwarder) reserveCopy(now mesh.Time, state *flowState, packetSize int) bool {
-	shard := f.copies.lockShard(state.flowID)
+func (l *copyLedger) reserveCopy(now mesh.Time, state *flowState, packetSize int) bool {
+	shard := l.lockShard(state.flowID)
 	defer shard.mutex.Unlock()
 	copies := shard.ensureFlowLocked(now, &state.key)
 	if !copies.policer.AdmitPacket(now, packetSize) {
 		copies.counters.SkippedPackets++
-		f.counters.copies.skipped.Add(1)
+		l.copyTotals.skipped.Add(1)
 		return false
 	}
 	copies.counters.SentPackets++
 	copies.counters.SentBytes += uint64(packetSize)
-	f.counters.copies.sent.addPacket(packetSize)
+	l.copyTotals.sent.addPacket(packetSize)
 	return true
 }
 
-// TakeCopyBytes implements mesh.CopyMeter.
-func (f *Forwarder) TakeCopyBytes(uplink mesh.UplinkIndex) int64 {
-	return f.uplinks[uplink].copyBytes.Swap(0)
-}
-
 // recordNumberedPacket counts a packet with a sequence number. isFirst is false if another with that number has arrived.
-func (f *Forwarder) recordNumberedPacket(now mesh.Time, header *ippacket.Header, flowHeader *wire.FlowHeader, isFirst bool, packetSize int) {
+func (l *copyLedger) recordNumberedPacket(now mesh.Time, header *ippacket.Header, flowHeader *wire.FlowHeader, isFirst bool, packetSize int) {
 	isCopy, sequence := flowHeader.Role != wire.RoleOriginal, duplicate.Sequence(flowHeader.Sequence)
 	if isCopy {
-		f.counters.copies.received.addPacket(packetSize)
+		l.copyTotals.received.addPacket(packetSize)
 	}
 	if isFirst && !isCopy || header.IsLaterFragment || header.IsICMPError { // The last two have no flow of their own.
 		return
 	}
 	key := conntrack.NewKey(flowHeader.Segment, header.Tuple.Reverse())
-	shard := f.copies.lockShard(hashKey(&key))
+	shard := l.lockShard(hashKey(&key))
 	defer shard.mutex.Unlock()
 	copies := shard.ensureFlowLocked(now, &key)
 	if !isCopy {
@@ -118,9 +116,9 @@ func (f *Forwarder) recordNumberedPacket(now mesh.Time, header *ippacket.Header,
 }
 
 // reviewCopies counts the saved packets, and forgets idle flows. It must be called once a second.
-func (f *Forwarder) reviewCopies(now mesh.Time) {
+func (l *copyLedger) reviewCopies(now mesh.Time) {
 	for index := range uint64(copyShardCount) {
-		shard, timeout := f.copies.lockShard(index), copyIdleTimeout
+		shard, timeout := l.lockShard(index), copyIdleTimeout
 		if len(shard.flows) > maxCopyShardSize/2 {
 			timeout = crowdedCopyIdleTimeout
 		}
@@ -133,14 +131,14 @@ func (f *Forwarder) reviewCopies(now mesh.Time) {
 			}
 		}
 		shard.mutex.Unlock()
-		f.counters.copies.saved.Add(totalCount)
+		l.copyTotals.saved.Add(totalCount)
 	}
 }
 
 // ReadFlowCopies returns the counters of the flow with tuple, which are zero if there is none. It is safe for concurrent use.
-func (f *Forwarder) ReadFlowCopies(tuple flow.TupleKey) mesh.CopyCounters {
+func (l *copyLedger) ReadFlowCopies(tuple flow.TupleKey) mesh.CopyCounters {
 	key := mesh.ConnectionKey(tuple)
-	shard := f.copies.lockShard(hashKey(&key))
+	shard := l.lockShard(hashKey(&key))
 	defer shard.mutex.Unlock()
 	if copies := shard.flows[key]; copies != nil {
 		return copies.counters
@@ -149,8 +147,8 @@ func (f *Forwarder) ReadFlowCopies(tuple flow.TupleKey) mesh.CopyCounters {
 }
 
 // ReadTotalCopies returns the counters since Start. It is safe for concurrent use.
-func (f *Forwarder) ReadTotalCopies() mesh.CopyCounters {
-	c := &f.counters.copies
+func (l *copyLedger) ReadTotalCopies() mesh.CopyCounters {
+	c := &l.copyTotals
 	sent, received := c.sent.loadTraffic(), c.received.loadTraffic()
 	return mesh.CopyCounters{
 		SentPackets: sent.Packets, SentBytes: sent.Bytes, ReceivedPackets: received.Packets, ReceivedBytes: received.Bytes,

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -36,26 +37,21 @@ type ServiceHealth interface {
 type coreState struct {
 	FlowTable
 	ServiceHealth
+	server *requestServer
 	probes *transmitter
 	// The buffers of a step of a scan.
 	scanned []conntrack.Info
 	listed  []flow.Connection
 
-	pendingByClass map[pathgroup.Class][]request // oldest first
-	heldByQuery    map[mesh.ConnectionKey]*heldFlow
-	fastGroups     map[pathgroup.Handle]mesh.Time // see splitConnection
-	reviewTime     mesh.Time                      // of the next reviewServiceSites and reviewFastGroups
+	reviewTime mesh.Time // of the next review of the services' sites and the fast groups
 }
 
 // Attach connects the forwarder to the routing core, and restores the connections of options.Memory. It sets options.Site and options.Groups.
 // It must precede every other call on the core's goroutine.
 func (f *Forwarder) Attach(now mesh.Time, flows FlowTable, services ServiceHealth, options conntrack.Options) {
-	f.core = coreState{
-		FlowTable: flows, ServiceHealth: services, probes: f.newTransmitter(nil), pendingByClass: make(map[pathgroup.Class][]request),
-		heldByQuery: make(map[mesh.ConnectionKey]*heldFlow), fastGroups: make(map[pathgroup.Handle]mesh.Time),
-	}
 	options.Site, options.Groups = f.options.Site, flows.PathGroups().Directory()
 	f.connections.Store(conntrack.NewTable(now, options))
+	f.core = coreState{FlowTable: flows, ServiceHealth: services, server: f.newRequestServer(flows), probes: f.newTransmitter(nil)}
 	for group := range flows.PathGroups().Groups() {
 		for member := range group.Members() {
 			f.HandleGroupEvent(&pathgroup.Event{Kind: pathgroup.EventJoined, Group: group, Member: member})
@@ -85,24 +81,33 @@ func (f *Forwarder) Advance(now mesh.Time, active *rib.Table, isCatchingUp bool)
 			f.Connections().NoteTakeover(now)
 		}
 	}
-	if f.updateRoutes(active) {
+	if f.updateRoutes(active, f.options.Site, f.options.GetSegmentRoutes) {
+		wakeup.Send(f.segments.signal)
 		f.Connections().NoteRouteChange(now)
-		f.releasePendingFlows()
+		f.core.server.releasePendingFlows()
 	}
 	if !isCatchingUp && !f.isLANOpen.Load() {
 		f.Connections().OpenLAN(now)
 		f.isLANOpen.Store(true) // last, so that no packet is judged by the previous version
 	}
-	f.serveRequests(now)
-	f.publishEvents()
-	f.publishStrayPackets(now)
+	requests, hasMore := f.requests.takeItems(maxRequestsPerStep)
+	if f.core.server.serveRequests(now, requests); hasMore {
+		f.options.Wake()
+	}
+	f.events.publishEvents(f.Connections(), f.core.PathGroups(), f.options.OnEvent)
+	f.strays.publishPackets(now, f.options.OnStrayPacket)
 	if now >= f.core.reviewTime {
 		f.core.reviewTime = now.Add(reviewInterval)
 		f.Connections().ReviewServiceSites(now, func(site conntrack.ServiceSite, startTime mesh.Time) bool {
 			return f.hasSiteDeparted(now, site, startTime)
 		})
-		f.reviewFastGroups(now)
+		f.core.server.reviewFastGroups(now)
 	}
+}
+
+// HandlePlacement implements flow.Forwarder.
+func (f *Forwarder) HandlePlacement(_ mesh.Time, class pathgroup.Class, route *pathgroup.Route, _ flow.Decision) {
+	f.core.server.completeClass(class, route)
 }
 
 // HandleGroupEvent implements flow.Forwarder.
@@ -110,7 +115,7 @@ func (f *Forwarder) HandleGroupEvent(event *pathgroup.Event) {
 	connections := f.Connections()
 	switch member := event.Member; {
 	case event.Kind == pathgroup.EventAnswered:
-		f.applyAnswer(event)
+		f.core.server.applyAnswer(event)
 	case event.Kind == pathgroup.EventChanged:
 		f.events.addChange(event)
 	case member == nil || member.Key.IsZero():
@@ -127,7 +132,7 @@ func (f *Forwarder) HandleGroupEvent(event *pathgroup.Event) {
 			connections.ApplySplit(routes, event)
 		}
 		if event.Group.IsOwned {
-			f.core.fastGroups[event.Group.Handle] = event.Time
+			f.core.server.fastGroups[event.Group.Handle] = event.Time
 		}
 	}
 }

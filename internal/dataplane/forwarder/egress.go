@@ -6,6 +6,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/sys/clock"
@@ -51,7 +52,7 @@ func (w *egress) freeMemory() {
 	w.other.freeMemory()
 }
 
-func (f *Forwarder) runEgress(input *lan, queue DeviceQueue) {
+func (f *Forwarder) runEgress(input *lan, queue tundevice.Queue) {
 	worker := f.newEgress(input)
 	defer worker.freeMemory()
 	defer worker.run.releaseHistory()
@@ -73,7 +74,7 @@ func (w *egress) forwardTurn() {
 }
 
 // readFrames moves frames from queue to the backlogs. It waits for one only if there is nothing to forward.
-func (w *egress) readFrames(queue DeviceQueue) error {
+func (w *egress) readFrames(queue tundevice.Queue) error {
 	for frameCount, cost := 0, 0; cost < readAheadCost; frameCount++ {
 		buffer := w.other.getFreeBuffer()
 		size, err := queue.ReadFrame(buffer, frameCount == 0 && w.critical.isEmpty() && w.other.isEmpty())

@@ -31,6 +31,7 @@ type flowEvents struct {
 	// The changes of each group, as events without a flow. Only the core's goroutine uses these.
 	scanning, waiting map[pathgroup.Handle][]flow.Event
 	cursor            int
+	scanned           []conntrack.Info // the buffer of a step
 }
 
 func (e *flowEvents) countPlacement(reason mesh.Reason) {
@@ -92,9 +93,8 @@ func (e *flowEvents) addChange(change *pathgroup.Event) {
 	}
 }
 
-// publishEvents runs on the core's goroutine.
-func (f *Forwarder) publishEvents() {
-	e, publish := &f.events, f.options.OnEvent
+// publishEvents runs on the core's goroutine. publish may be nil.
+func (e *flowEvents) publishEvents(connections *conntrack.Table, groups *pathgroup.Table, publish func(flow.Event)) {
 	if publish == nil {
 		publish = func(flow.Event) {}
 	}
@@ -111,25 +111,25 @@ func (f *Forwarder) publishEvents() {
 		e.scanning, e.waiting = e.waiting, nil
 	}
 	if len(e.scanning) > 0 {
-		f.publishChanges(publish)
+		e.publishChanges(connections, groups, publish)
 	}
 }
 
 // publishChanges takes one step of the scan. The flows of a group are consecutive within it, so that the event log can merge them.
-func (f *Forwarder) publishChanges(publish func(flow.Event)) {
-	e, infos := &f.events, f.core.scanned[:0]
+func (e *flowEvents) publishChanges(connections *conntrack.Table, groups *pathgroup.Table, publish func(flow.Event)) {
+	infos := e.scanned[:0]
 	for range scanBatchesPerStep {
-		if infos, e.cursor = f.Connections().ScanConnections(e.cursor, infos); e.cursor == 0 {
+		if infos, e.cursor = connections.ScanConnections(e.cursor, infos); e.cursor == 0 {
 			break
 		}
 	}
-	f.core.scanned = infos
+	e.scanned = infos
 	keysByGroup := make(map[pathgroup.Handle][]flow.TupleKey)
 	for index := range infos {
 		// The flow table reports the flows of the Flow API's clients.
 		info := &infos[index]
 		if info.Route != nil && e.scanning[info.Route.Handle] != nil && !info.IsDenied && !info.HasEnded &&
-			f.core.PathGroups().FindMemberByTuple(info.Key) == nil {
+			groups.FindMemberByTuple(info.Key) == nil {
 			keysByGroup[info.Route.Handle] = append(keysByGroup[info.Route.Handle], flow.TupleKey(info.Key))
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
@@ -96,7 +97,7 @@ func (d *memoryDevice) WriteFrame(frame []byte) error {
 	return err
 }
 
-func (d *memoryDevice) Queues() []DeviceQueue { return []DeviceQueue{d} }
+func (d *memoryDevice) Queues() []tundevice.Queue { return []tundevice.Queue{d} }
 
 func (d *memoryDevice) Close() error {
 	close(d.batches)

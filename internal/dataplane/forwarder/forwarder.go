@@ -69,31 +69,32 @@ type Options struct {
 	Wake func()
 }
 
-// Forwarder moves packets between a Device and the mesh.
+// Forwarder moves packets between a Device and the mesh. It owns the goroutines, and the parts that they share.
 type Forwarder struct {
+	counters
+	routeTables
+	uplinkSet
+	copyLedger
+
 	options  Options
 	readTime func() mesh.Time // the core's clock, by which connections and groups age
 	config   atomic.Pointer[config.Config]
-	routes   atomic.Pointer[rib.Table] // see getRoutes
 	// connections is nil until Attach, which precedes isLANOpen.
 	connections  atomic.Pointer[conntrack.Table]
 	isLANOpen    atomic.Bool // see Advance
 	defaultLAN   lan
 	segments     segmentState
 	ports        [mesh.MaxUplinks]atomic.Pointer[port]
-	uplinks      [mesh.MaxUplinks]uplinkState
 	core         coreState
 	held         heldFlows
 	events       flowEvents
 	refusals     refusalReporter
 	strays       strayQueue
-	copies       copyStates
 	standbys     standbyState
 	repairs      repairState
-	counters     counters
 	settings     liveSettings
 	kernelDrops  kernelDrops
-	deviceOutput deviceOutput
+	deviceWriter deviceWriter
 	validation   validationState
 
 	requests        workQueue[request]    // for Advance
@@ -120,7 +121,8 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 		options: options, readTime: readTime, defaultLAN: lan{segment: mesh.DefaultSegment, device: options.Device}, stopWorkers: stopWorkers,
 		discoverySignal: make(chan struct{}, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding),
 	}
-	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
+	f.deviceWriter = deviceWriter{counters: &f.counters, logger: options.Logger, errorLog: rate.Sometimes{Interval: deviceErrorLogInterval}}
+	f.kernelDrops = kernelDrops{counters: &f.counters, deviceName: options.DeviceName}
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.standbys.signal = make(chan struct{}, 1)
 	f.held.initialize()
@@ -128,7 +130,8 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 	f.segments.initialize()
 	f.refusals.totalLimiter, f.events.queued = rate.NewLimiter(totalErrorRate, totalErrorRate), make(chan flow.Event, maxQueuedEventCount)
 	f.config.Store(options.Config)
-	f.routes.Store(rib.NewStaticTable(options.Config))
+	f.defaultTable.Store(rib.NewStaticTable(options.Config))
+	f.segmentTables.Store(&map[mesh.SegmentID]*rib.Table{})
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
 		f.workers.Go(func() { f.runScheduler(ctx, index) })
@@ -147,7 +150,7 @@ func startWorkers(options Options, readTime func() mesh.Time) (*Forwarder, conte
 // SetUplinkSockets sets the sockets for an uplink's data packets, or none. The Forwarder sends on the first, and reads each in its
 // own goroutine until its owner closes it. To stay in order, the packets of one tunnel and urgency must all arrive at one.
 func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Socket) {
-	f.collectSocketDrops(f.ports[uplink].Swap(nil))
+	f.kernelDrops.collectSocketDrops(f.ports[uplink].Swap(nil))
 	if len(sockets) > 0 {
 		f.ports[uplink].Store(newPort(sockets))
 	}

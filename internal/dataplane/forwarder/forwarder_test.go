@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/units"
@@ -51,9 +52,9 @@ func TestBothDirectionsFollowEveryMove(t *testing.T) {
 	for _, path := range []mesh.Path{secondPath, relayedPath} {
 		m.client.moveGroup(serverTuple, path, mesh.SecondPath{})
 		m.advanceTime(time.Second)
-		m.client.transferPackets(m.server, newPackets(serverTuple, maxSegmentCount)...)
+		m.client.transferPackets(m.server, newPackets(serverTuple, tundevice.MaxSegmentCount)...)
 		m.server.transferPackets(m.client, newPackets(serverTuple.Reverse(), 5)...)
-		m.client.expectCounters(path, mesh.DataCounters{Sent: maxSegmentCount, Received: 5, Expected: 5})
+		m.client.expectCounters(path, mesh.DataCounters{Sent: tundevice.MaxSegmentCount, Received: 5, Expected: 5})
 	}
 }
 
@@ -112,7 +113,7 @@ func TestStrayPacketIsReportedWithItsSender(t *testing.T) {
 		m.sendFromClient(relayedPath, encodePayload(newPacket(tuple, 0)))
 	}
 	m.server.expectDrops(DropNoRoute, 2)
-	m.server.publishStrayPackets(0)
+	m.server.strays.publishPackets(0, m.server.options.OnStrayPacket)
 	if len(reports) == 0 || reports[0] != (StrayPacket{Sender: 3, Destination: tuple.Destination.Addr()}) {
 		t.Errorf("reports %+v, expected one from site 3 for %v", reports, tuple.Destination.Addr())
 	}

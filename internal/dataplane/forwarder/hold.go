@@ -210,7 +210,7 @@ func (w *releaser) releasePacket(held *heldFlow, packet *heldPacket) (next reque
 		if result = w.trackInbound(&tracked, packet.arrival.path, &packet.arrival.header, w.answers); result.Verdict == conntrack.VerdictForward {
 			w.counters.received.addPacket(len(packet.data))
 			ippacket.CompleteOmittedChecksum(packet.data)
-			w.writeDevice(output, [][]byte{append(make([]byte, deviceOffset), packet.data...)})
+			w.deviceWriter.writeDevice(output, [][]byte{append(make([]byte, deviceOffset), packet.data...)})
 		}
 	default:
 		if result = w.trackOutbound(&tracked, &w.state); result.Verdict == conntrack.VerdictForward {

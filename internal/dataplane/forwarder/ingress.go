@@ -292,7 +292,7 @@ func (w *ingress) checkAddresses(sender packetSender) bool {
 		w.countDrop(DropNoRoute)
 	case !sender.routes.OwnsAddress(w.options.Site, sender.destination):
 		w.countDrop(DropNoRoute)
-		w.queueStrayPacket(StrayPacket{sender.site, sender.routes.Segment, sender.destination})
+		w.strays.addPacket(StrayPacket{sender.site, sender.routes.Segment, sender.destination})
 	default:
 		w.lastSender = sender
 		return true
@@ -315,7 +315,7 @@ func (f *Forwarder) trackInbound(packet *conntrack.Packet, path mesh.Path, heade
 // flushPackets writes the accepted packets to the device. If that refuses them, their paths count them as lost.
 func (w *ingress) flushPackets() {
 	w.received.flushTo(&w.counters.received)
-	if w.writeBatch(&w.batch) {
+	if w.deviceWriter.writeBatch(&w.batch) {
 		datapath.CountDeliveries(w.now, w.receipts)
 	}
 	w.receipts = w.receipts[:0]

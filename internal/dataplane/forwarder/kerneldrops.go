@@ -9,48 +9,43 @@ import (
 // kernelDrops remembers how much of the kernel's drop counters the Forwarder's own include. The
 // kernel counts an offloaded message as one packet, and starts from 0 with each new device or socket.
 type kernelDrops struct {
+	counters   *counters
+	deviceName string // may be empty
+
 	mutex       sync.Mutex // also guards port.countedDrops
 	deviceIndex int
 	deviceCount uint64
 }
 
-func (f *Forwarder) collectKernelDrops() {
-	for uplink := range f.ports {
-		f.collectSocketDrops(f.ports[uplink].Load())
-	}
-	f.collectDeviceDrops()
-}
-
 // collectSocketDrops does nothing if current is nil.
-func (f *Forwarder) collectSocketDrops(current *port) {
+func (d *kernelDrops) collectSocketDrops(current *port) {
 	if current == nil {
 		return
 	}
-	f.kernelDrops.mutex.Lock()
-	defer f.kernelDrops.mutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for index, socket := range current.sockets {
 		if count, err := socket.ReadDropCount(); err == nil {
-			f.countDrops(DropSocketQueue, uint64(count-current.countedDrops[index]))
+			d.counters.countDrops(DropSocketQueue, uint64(count-current.countedDrops[index]))
 			current.countedDrops[index] = count
 		}
 	}
 }
 
-func (f *Forwarder) collectDeviceDrops() {
-	if f.options.DeviceName == "" {
+func (d *kernelDrops) collectDeviceDrops() {
+	if d.deviceName == "" {
 		return
 	}
-	drops := &f.kernelDrops
-	drops.mutex.Lock()
-	defer drops.mutex.Unlock()
-	link, err := netlink.LinkByName(f.options.DeviceName)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	link, err := netlink.LinkByName(d.deviceName)
 	if err != nil || link.Attrs().Statistics == nil {
 		return // The device is being created again.
 	}
 	attributes := link.Attrs()
-	if attributes.Index != drops.deviceIndex {
-		drops.deviceIndex, drops.deviceCount = attributes.Index, 0
+	if attributes.Index != d.deviceIndex {
+		d.deviceIndex, d.deviceCount = attributes.Index, 0
 	}
-	f.countDrops(DropDeviceQueue, attributes.Statistics.TxDropped-drops.deviceCount)
-	drops.deviceCount = attributes.Statistics.TxDropped
+	d.counters.countDrops(DropDeviceQueue, attributes.Statistics.TxDropped-d.deviceCount)
+	d.deviceCount = attributes.Statistics.TxDropped
 }

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -41,18 +42,20 @@ func newDeviceBuffers(count int) (buffers [][]byte, freeBuffers func()) {
 	return buffers, freeBuffers
 }
 
-// deviceOutput works around kernels that mishandle coalesced writes. It is safe for concurrent use.
-type deviceOutput struct {
+// deviceWriter writes to the devices, and works around kernels that mishandle coalesced writes. It is safe for concurrent use.
+type deviceWriter struct {
+	counters            *counters
+	logger              *slog.Logger
 	isCoalescingRefused atomic.Bool
 	errorLog            rate.Sometimes
 }
 
 // writeDevice delivers packets to the hosts of output. The device coalesces those of one call, and may reorder buffers.
 // It returns false if the device refused them all.
-func (f *Forwarder) writeDevice(output *lan, buffers [][]byte) (isDelivered bool) {
-	if len(buffers) > 1 && f.deviceOutput.isCoalescingRefused.Load() {
+func (d *deviceWriter) writeDevice(output *lan, buffers [][]byte) (isDelivered bool) {
+	if len(buffers) > 1 && d.isCoalescingRefused.Load() {
 		for index := range buffers {
-			isDelivered = f.writeDevice(output, buffers[index:index+1]) || isDelivered
+			isDelivered = d.writeDevice(output, buffers[index:index+1]) || isDelivered
 		}
 		return isDelivered
 	}
@@ -62,34 +65,34 @@ func (f *Forwarder) writeDevice(output *lan, buffers [][]byte) (isDelivered bool
 	}
 	// The device does not say how many packets a failed write held, so a partial failure counts as one.
 	if writtenSize == 0 {
-		f.countDrops(DropOutputError, uint64(len(buffers)))
+		d.counters.countDrops(DropOutputError, uint64(len(buffers)))
 	} else {
-		f.countDrop(DropOutputError)
+		d.counters.countDrop(DropOutputError)
 	}
-	f.reportDeviceError(err, len(buffers))
+	d.reportDeviceError(err, len(buffers))
 	return writtenSize > 0
 }
 
 // writeFrames is writeDevice for the frames of coalescer.
-func (f *Forwarder) writeFrames(output *lan, coalescer *ippacket.Coalescer) (isDelivered bool) {
+func (d *deviceWriter) writeFrames(output *lan, coalescer *ippacket.Coalescer) (isDelivered bool) {
 	for frame, segmentCount := range coalescer.TakeFrames() {
 		if err := output.device.WriteFrame(frame); err == nil {
 			isDelivered = true
 		} else {
-			f.countDrops(DropOutputError, uint64(segmentCount))
-			f.reportDeviceError(err, segmentCount)
+			d.counters.countDrops(DropOutputError, uint64(segmentCount))
+			d.reportDeviceError(err, segmentCount)
 		}
 	}
 	return isDelivered
 }
 
 // reportDeviceError takes the error of a write of packetCount packets.
-func (f *Forwarder) reportDeviceError(err error, packetCount int) {
+func (d *deviceWriter) reportDeviceError(err error, packetCount int) {
 	// Some stable kernels of August 2024 reject every coalesced write.
-	if packetCount > 1 && errors.Is(err, unix.EINVAL) && !f.deviceOutput.isCoalescingRefused.Swap(true) {
-		f.options.Logger.Warn("the kernel refuses coalesced packets, so the forwarder writes them singly, which is slower", "error", err)
+	if packetCount > 1 && errors.Is(err, unix.EINVAL) && !d.isCoalescingRefused.Swap(true) {
+		d.logger.Warn("the kernel refuses coalesced packets, so the forwarder writes them singly, which is slower", "error", err)
 	}
-	f.deviceOutput.errorLog.Do(func() { f.options.Logger.Warn("writing to the TUN device failed", "error", err) })
+	d.errorLog.Do(func() { d.logger.Warn("writing to the TUN device failed", "error", err) })
 }
 
 // mayCoalesce is false for VXLAN and Geneve, which kernels up to 6.8.4 drop when they are coalesced.
@@ -129,17 +132,17 @@ func (w *ingress) addPacket(output *lan, buffer []byte) {
 		if b.packets = append(b.packets, buffer); w.header.Tuple.Protocol == policy.ProtocolTCP {
 			b.tcpPortMask |= portBit
 		}
-	} else if !b.segments.AddSegment(buffer[deviceOffset-ippacket.OffloadHeaderSize:], &w.header, !w.deviceOutput.isCoalescingRefused.Load()) {
+	} else if !b.segments.AddSegment(buffer[deviceOffset-ippacket.OffloadHeaderSize:], &w.header, !w.deviceWriter.isCoalescingRefused.Load()) {
 		return
 	}
 	b.usedCount++
 }
 
 // writeBatch returns false if the device has refused all packets of a batch that had any.
-func (f *Forwarder) writeBatch(b *deviceBatch) (isDelivered bool) {
-	isDelivered = b.usedCount == 0 || f.writeFrames(b.output, &b.segments)
+func (d *deviceWriter) writeBatch(b *deviceBatch) (isDelivered bool) {
+	isDelivered = b.usedCount == 0 || d.writeFrames(b.output, &b.segments)
 	if len(b.packets) > 0 {
-		isDelivered = f.writeDevice(b.output, b.packets) || isDelivered
+		isDelivered = d.writeDevice(b.output, b.packets) || isDelivered
 	}
 	b.packets, b.usedCount, b.tcpPortMask = b.packets[:0], 0, 0
 	return isDelivered

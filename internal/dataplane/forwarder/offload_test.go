@@ -33,10 +33,10 @@ func (d *batchRecorder) Write(buffers [][]byte, _ int) (int, error) {
 
 func TestRefusedCoalescingIsCountedAndNotRepeated(t *testing.T) {
 	device := &batchRecorder{refusesBatches: true}
-	f := &Forwarder{options: Options{Logger: slog.New(slog.DiscardHandler)}}
-	f.writeDevice(&lan{device: device}, make([][]byte, 3))
-	f.writeDevice(&lan{device: device}, make([][]byte, 2))
-	if dropCount := f.counters.drops[DropOutputError].Load(); dropCount != 3 || !slices.Equal(device.batchSizes, []int{1, 1}) {
+	writer := &deviceWriter{counters: new(counters), logger: slog.New(slog.DiscardHandler)}
+	writer.writeDevice(&lan{device: device}, make([][]byte, 3))
+	writer.writeDevice(&lan{device: device}, make([][]byte, 2))
+	if dropCount := writer.counters.drops[DropOutputError].Load(); dropCount != 3 || !slices.Equal(device.batchSizes, []int{1, 1}) {
 		t.Errorf("%d drops and writes of %v packets, expected 3 drops and two single packets", dropCount, device.batchSizes)
 	}
 }
@@ -48,7 +48,7 @@ func TestTunnelPacketsAreNotCoalesced(t *testing.T) {
 	for destination, expected := range map[string][]int{"10.0.4.2:4789": {1, 1}, "10.0.4.2:443": {2}} {
 		device := new(batchRecorder)
 		f := &Forwarder{options: Options{Site: 4, Wake: func() {}}, defaultLAN: lan{device: device}}
-		f.routes.Store(m.server.routes)
+		f.defaultTable.Store(m.server.routes)
 		f.connections.Store(m.server.Connections())
 		f.isLANOpen.Store(true)
 		worker := &ingress{Forwarder: f, coreTime: m.Now, opener: m.server.options.Codec.NewOpener()}

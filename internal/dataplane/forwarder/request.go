@@ -7,13 +7,10 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/conntrack"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
 	"pathmesh.example/pathmesh/internal/units"
 )
-
-// Apart from newRequest and pushRequest, everything in this file runs on the core's goroutine.
 
 const (
 	// maxRequestsPerStep limits the work of one Advance, so that probes stay on time.
@@ -56,115 +53,132 @@ func (f *Forwarder) pushRequest(added request) {
 	}
 }
 
-func (f *Forwarder) serveRequests(now mesh.Time) {
-	requests, hasMore := f.requests.takeItems(maxRequestsPerStep)
+// requestServer answers the requests of the data plane from the flow table. Only the core's goroutine uses it.
+type requestServer struct {
+	flows       FlowTable
+	connections *conntrack.Table
+	routes      *routeTables
+	held        *heldFlows
+	events      *flowEvents
+
+	pendingByClass map[pathgroup.Class][]request // oldest first
+	heldByQuery    map[mesh.ConnectionKey]*heldFlow
+	fastGroups     map[pathgroup.Handle]mesh.Time // see splitConnection
+}
+
+func (f *Forwarder) newRequestServer(flows FlowTable) *requestServer {
+	return &requestServer{
+		flows: flows, connections: f.Connections(), routes: &f.routeTables, held: &f.held, events: &f.events,
+		pendingByClass: make(map[pathgroup.Class][]request), heldByQuery: make(map[mesh.ConnectionKey]*heldFlow),
+		fastGroups: make(map[pathgroup.Handle]mesh.Time),
+	}
+}
+
+func (s *requestServer) serveRequests(now mesh.Time, requests []request) {
 	for index := range requests {
 		switch next := &requests[index]; {
-		case next.routes != f.getRoutes(next.key.Segment): // A later packet repeats a request that holds none.
-			f.held.releaseFlow(next.held, false)
+		case next.routes != s.routes.getRoutes(next.key.Segment): // A later packet repeats a request that holds none.
+			s.held.releaseFlow(next.held, false)
 		case next.kind == conntrack.RequestPlacement:
-			f.requestPlacement(now, next)
+			s.requestPlacement(now, next)
 		case next.kind == conntrack.RequestSplit && next.held == nil:
-			f.splitConnection(now, next)
+			s.splitConnection(now, next)
 		default:
-			f.startQuery(now, next)
+			s.startQuery(now, next)
 		}
 	}
-	if hasMore {
-		f.options.Wake()
-	}
 	if len(requests) > 0 {
-		f.core.PathGroups().Advance(now) // so that the records and queries leave in this wake-up
+		s.flows.PathGroups().Advance(now) // so that the records and queries leave in this wake-up
 	}
 }
 
-func (f *Forwarder) requestPlacement(now mesh.Time, added *request) {
+func (s *requestServer) requestPlacement(now mesh.Time, added *request) {
 	// An earlier request may have opened a group while this one was queued.
-	if route := f.core.PathGroups().Directory().JoinGroup(now, added.class, added.routes.Version); route != nil {
-		f.completePlacement(added, route)
+	if route := s.flows.PathGroups().Directory().JoinGroup(now, added.class, added.routes.Version); route != nil {
+		s.completePlacement(added, route)
 		return
 	}
-	f.core.pendingByClass[added.class] = append(f.core.pendingByClass[added.class], *added)
-	f.core.RequestPlacement(now, added.class)
+	s.pendingByClass[added.class] = append(s.pendingByClass[added.class], *added)
+	s.flows.RequestPlacement(now, added.class)
 }
 
-// HandlePlacement implements flow.Forwarder.
-func (f *Forwarder) HandlePlacement(_ mesh.Time, class pathgroup.Class, route *pathgroup.Route, _ flow.Decision) {
-	pending := f.core.pendingByClass[class]
-	delete(f.core.pendingByClass, class)
+// completeClass ends all pending requests of class.
+func (s *requestServer) completeClass(class pathgroup.Class, route *pathgroup.Route) {
+	pending := s.pendingByClass[class]
+	delete(s.pendingByClass, class)
 	for index := range pending {
-		f.completePlacement(&pending[index], route)
+		s.completePlacement(&pending[index], route)
 	}
 }
 
 // completePlacement takes a nil route for a refusal.
-func (f *Forwarder) completePlacement(placed *request, route *pathgroup.Route) {
+func (s *requestServer) completePlacement(placed *request, route *pathgroup.Route) {
 	if route != nil {
-		f.Connections().AssignGroup(placed.key, route)
-		f.events.countPlacement(route.Reason)
+		s.connections.AssignGroup(placed.key, route)
+		s.events.countPlacement(route.Reason)
 	} else {
-		f.events.queueRefusal(placed.time, &placed.key, placed.class.Policy, mesh.ReasonUnreachable, false)
+		s.events.queueRefusal(placed.time, &placed.key, placed.class.Policy, mesh.ReasonUnreachable, false)
 	}
-	f.held.releaseFlow(placed.held, route == nil)
+	s.held.releaseFlow(placed.held, route == nil)
 }
 
 // releasePendingFlows has the flows that await a placement classified again, after a change of the version or the routes.
-func (f *Forwarder) releasePendingFlows() {
-	for class, pending := range f.core.pendingByClass {
-		if pending[0].routes != f.getRoutes(class.Segment) {
+func (s *requestServer) releasePendingFlows() {
+	for class, pending := range s.pendingByClass {
+		if pending[0].routes != s.routes.getRoutes(class.Segment) {
 			for index := range pending {
-				f.held.releaseFlow(pending[index].held, false)
+				s.held.releaseFlow(pending[index].held, false)
 			}
-			delete(f.core.pendingByClass, class)
+			delete(s.pendingByClass, class)
 		}
 	}
 }
 
-func (f *Forwarder) startQuery(now mesh.Time, asked *request) {
-	sites, isQuerying := f.Connections().ListQuerySites(asked.routes, asked.key)
+func (s *requestServer) startQuery(now mesh.Time, asked *request) {
+	sites, isQuerying := s.connections.ListQuerySites(asked.routes, asked.key)
 	if !isQuerying {
-		f.held.releaseFlow(asked.held, false)
+		s.held.releaseFlow(asked.held, false)
 		return
 	}
 	if asked.held != nil {
-		f.core.heldByQuery[asked.key] = asked.held
+		s.heldByQuery[asked.key] = asked.held
 	}
 	var service *config.Service
 	if destination, _ := asked.routes.LookupDestination(asked.key.RemoteEndpoint().Addr()); len(sites) > 1 {
 		service = asked.routes.Service(destination.Service)
 	}
-	f.core.QueryConnection(now, asked.key, sites, service)
+	s.flows.QueryConnection(now, asked.key, sites, service)
 }
 
 // applyAnswer takes an EventAnswered, whose query may be that of the Flow API.
-func (f *Forwarder) applyAnswer(event *pathgroup.Event) {
+func (s *requestServer) applyAnswer(event *pathgroup.Event) {
 	key := event.Answer.Key
-	routes := f.getRoutes(key.Segment)
-	f.held.releaseFlow(f.core.heldByQuery[key], routes == nil || !f.Connections().ApplyAnswer(routes, event))
-	delete(f.core.heldByQuery, key)
+	routes := s.routes.getRoutes(key.Segment)
+	s.held.releaseFlow(s.heldByQuery[key], routes == nil || !s.connections.ApplyAnswer(routes, event))
+	delete(s.heldByQuery, key)
 }
 
 // splitConnection gives a fast flow a group of its own, without a second path. A client of the Flow API states its flow's rate itself.
-func (f *Forwarder) splitConnection(now mesh.Time, fast *request) {
-	groups := f.core.PathGroups()
+func (s *requestServer) splitConnection(now mesh.Time, fast *request) {
+	groups := s.flows.PathGroups()
 	group := groups.FindGroup(now, fast.group)
 	if group == nil || groups.FindMemberByTuple(fast.key) != nil || groups.SplitConnection(now, fast.group, fast.key, fast.rate) {
 		return
 	}
-	if _, isFast := f.core.fastGroups[fast.group]; isFast || group.FlowCount() <= 1 {
+	if _, isFast := s.fastGroups[fast.group]; isFast || group.FlowCount() <= 1 {
 		groups.SetSecondPathSupport(group, false)
-		f.core.fastGroups[fast.group] = now
+		s.fastGroups[fast.group] = now
 	}
 }
 
-func (f *Forwarder) reviewFastGroups(now mesh.Time) {
-	for handle, fastTime := range f.core.fastGroups {
+func (s *requestServer) reviewFastGroups(now mesh.Time) {
+	for handle, fastTime := range s.fastGroups {
 		if now.Sub(fastTime) < fastGroupTimeout {
 			continue
 		}
-		if group := f.core.PathGroups().FindGroup(now, handle); group != nil {
-			f.core.PathGroups().SetSecondPathSupport(group, true)
+		if group := s.flows.PathGroups().FindGroup(now, handle); group != nil {
+			s.flows.PathGroups().SetSecondPathSupport(group, true)
 		}
-		delete(f.core.fastGroups, handle)
+		delete(s.fastGroups, handle)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
@@ -87,7 +88,7 @@ func (p *senderPool) delegatePackets(batch []*scheduler.Packet) []*scheduler.Pac
 	if len(p.workers) == 1 || len(batch) < minParallelPacketCount && p.pendingCount.Load() == 0 {
 		return batch
 	}
-	var parts [maxQueueCount][]*scheduler.Packet
+	var parts [tundevice.MaxQueueCount][]*scheduler.Packet
 	batch = slices.DeleteFunc(batch, func(packet *scheduler.Packet) bool {
 		if packet.Transfer != nil || packet.Route.IsCritical() {
 			return false

@@ -102,7 +102,7 @@ func (r *packetRun) addStandbyCopy(tunnel mesh.Path, role wire.PacketRole, sent 
 		sent = &sentPacket{flowState: sent.flowState}
 		sent.route, sent.header.HasSequence = &grouplessRoute, false
 	}
-	r.output.forwarder.counters.copies.sent.addPacket(len(packet))
+	r.output.forwarder.copyTotals.sent.addPacket(len(packet))
 	r.addPacket(datapath.Route{
 		Path: tunnel, Priority: max(sent.priority, datapath.CriticalCopyPriority), IsCopy: true, PeerBootNonce: sent.peerBootNonce,
 	}, &sent.flowState, packet, 0)

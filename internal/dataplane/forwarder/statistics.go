@@ -69,7 +69,6 @@ func (t *Traffic) flushTo(total *trafficCounter) {
 
 type counters struct {
 	sent, received, relayed trafficCounter
-	copies                  copyTotals
 	drops                   [dropCauseCount]atomic.Uint64
 }
 
@@ -84,13 +83,16 @@ func (c *trafficCounter) loadTraffic() Traffic {
 	return Traffic{Packets: c.packets.Load(), Bytes: c.bytes.Load()}
 }
 
-func (f *Forwarder) countDrop(cause DropCause) { f.countDrops(cause, 1) }
+func (c *counters) countDrop(cause DropCause) { c.countDrops(cause, 1) }
 
-func (f *Forwarder) countDrops(cause DropCause, count uint64) { f.counters.drops[cause].Add(count) }
+func (c *counters) countDrops(cause DropCause, count uint64) { c.drops[cause].Add(count) }
 
 // ReadStatistics is safe for concurrent use.
 func (f *Forwarder) ReadStatistics() Statistics {
-	f.collectKernelDrops()
+	for uplink := range f.ports {
+		f.kernelDrops.collectSocketDrops(f.ports[uplink].Load())
+	}
+	f.kernelDrops.collectDeviceDrops()
 	c := &f.counters
 	statistics := Statistics{
 		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),

@@ -23,8 +23,7 @@ type strayQueue struct {
 	packets map[StrayPacket]struct{}
 }
 
-func (f *Forwarder) queueStrayPacket(packet StrayPacket) {
-	q := &f.strays
+func (q *strayQueue) addPacket(packet StrayPacket) {
 	if !q.mutex.TryLock() {
 		return
 	}
@@ -37,16 +36,16 @@ func (f *Forwarder) queueStrayPacket(packet StrayPacket) {
 	}
 }
 
-// publishStrayPackets runs on the core's goroutine.
-func (f *Forwarder) publishStrayPackets(now mesh.Time) {
-	if f.options.OnStrayPacket == nil {
+// publishPackets runs on the core's goroutine. publish may be nil.
+func (q *strayQueue) publishPackets(now mesh.Time, publish func(mesh.Time, StrayPacket)) {
+	if publish == nil {
 		return
 	}
-	f.strays.mutex.Lock()
-	packets := f.strays.packets
-	f.strays.packets = nil
-	f.strays.mutex.Unlock()
+	q.mutex.Lock()
+	packets := q.packets
+	q.packets = nil
+	q.mutex.Unlock()
 	for packet := range packets {
-		f.options.OnStrayPacket(now, packet)
+		publish(now, packet)
 	}
 }

@@ -10,9 +10,9 @@ import (
 
 // DeferTransfer schedules a datagram of one of the routing core's long messages. If
 // it returns false, the caller must send the datagram. It is safe for concurrent use.
-func (f *Forwarder) DeferTransfer(datagram mesh.Datagram) bool {
+func (s *uplinkSet) DeferTransfer(datagram mesh.Datagram) bool {
 	wireSize := len(datagram.Payload) + mesh.GetHeadersSize(datagram.Remote) + ethernetHeaderSize
-	uplink := &f.uplinks[datagram.Uplink]
+	uplink := &s.uplinks[datagram.Uplink]
 	uplink.mutex.Lock()
 	defer uplink.mutex.Unlock()
 	isQueued := uplink.scheduler.EnqueueTransfer(clock.Read(), &datagram, wireSize)

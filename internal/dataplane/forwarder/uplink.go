@@ -34,6 +34,9 @@ type uplinkState struct {
 	receivedSize     atomic.Int64
 }
 
+// uplinkSet holds the state of each uplink by index. It is safe for concurrent use.
+type uplinkSet struct{ uplinks [mesh.MaxUplinks]uplinkState }
+
 // listUplinks returns a site's uplinks by index. The elements that it does not use are vacant.
 func listUplinks(active *config.Config, id mesh.SiteID) (uplinks [mesh.MaxUplinks]config.Uplink) {
 	if site := active.Site(id); site != nil {
@@ -68,8 +71,8 @@ func (f *Forwarder) getPathCapacity(path mesh.Path) scheduler.PathCapacity {
 var _ mesh.RateMeter = (*Forwarder)(nil)
 
 // SetRateLimits implements mesh.RateLimiter.
-func (f *Forwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
-	uplink := &f.uplinks[path.Local]
+func (s *uplinkSet) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
+	uplink := &s.uplinks[path.Local]
 	uplink.mutex.Lock()
 	defer uplink.mutex.Unlock()
 	uplink.scheduler.SetRateLimits(clock.Read(), path, limits)
@@ -77,11 +80,26 @@ func (f *Forwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
 }
 
 // ReadSentBytes implements mesh.RateMeter.
-func (f *Forwarder) ReadSentBytes(path mesh.Path) mesh.SentBytes {
-	uplink := &f.uplinks[path.Local]
+func (s *uplinkSet) ReadSentBytes(path mesh.Path) mesh.SentBytes {
+	uplink := &s.uplinks[path.Local]
 	uplink.mutex.Lock()
 	defer uplink.mutex.Unlock()
 	return uplink.scheduler.ReadSentBytes(path)
+}
+
+// TakeCopyBytes implements mesh.CopyMeter.
+func (s *uplinkSet) TakeCopyBytes(uplink mesh.UplinkIndex) int64 {
+	return s.uplinks[uplink].copyBytes.Swap(0)
+}
+
+func (s *uplinkSet) hasQueuedPackets() (hasPackets bool) {
+	for index := 0; index < len(s.uplinks) && !hasPackets; index++ {
+		uplink := &s.uplinks[index]
+		uplink.mutex.Lock()
+		_, hasPackets = uplink.scheduler.GetReadyTime()
+		uplink.mutex.Unlock()
+	}
+	return hasPackets
 }
 
 // admitPacket reports whether the caller may send a packet at once.

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -64,4 +65,4 @@ func TestLongQueueLeavesInOrder(t *testing.T) {
 // queueRepeater is a Device that seems to have two queues.
 type queueRepeater struct{ *memoryDevice }
 
-func (d queueRepeater) Queues() []DeviceQueue { return []DeviceQueue{d, d} }
+func (d queueRepeater) Queues() []tundevice.Queue { return []tundevice.Queue{d, d} }

@@ -29,7 +29,6 @@ const (
 	headerSize     = 12
 	bodyHeaderSize = 2
 	parityOverhead = headerSize + 6
-	maskBitCount   = 32
 	gapSize        = 5
 	// maxRequestSize fits every path's MTU.
 	maxRequestSize = 5 + 200*gapSize

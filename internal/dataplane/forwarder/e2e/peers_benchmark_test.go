@@ -17,6 +17,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/dataplane/tundevice"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/routing/rib"
@@ -57,10 +58,10 @@ func startPeerHub(b *testing.B) *peerHub {
 		b.Fatal(err)
 	}
 	h, n, codec := new(peerHub), newNamespace(b), datapath.NewCodec(hubSite)
-	var device *forwarder.TUNDevice
+	var device *tundevice.Device
 	var sockets, peerSockets []*udp.Socket
 	n.runInside(func() (err error) {
-		device, err = forwarder.OpenDevice("pathmesh0", forwarder.DefaultMTU, nil)
+		device, err = tundevice.Open("pathmesh0", forwarder.DefaultMTU, nil)
 		return err
 	})
 	options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 16 << 20}

@@ -1,4 +1,4 @@
-package forwarder
+package tundevice
 
 import (
 	"errors"
@@ -37,7 +37,7 @@ func newFrameReader(descriptor int) (*frameReader, error) {
 	return r, nil
 }
 
-// ReadFrame implements DeviceQueue.
+// ReadFrame implements Queue.
 func (r *frameReader) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 	r.buffer, r.mayBlock = buffer, mayBlock
 	if err := r.rawConn.Read(r.readOnce); err != nil {

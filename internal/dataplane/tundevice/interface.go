@@ -1,4 +1,4 @@
-package forwarder
+package tundevice
 
 import (
 	"errors"
@@ -15,34 +15,16 @@ import (
 
 const cloneDevicePath = "/dev/net/tun"
 
-// maxQueueCount bounds the goroutines that encrypt, and those that decrypt for one uplink and urgency.
+// MaxQueueCount bounds the goroutines that encrypt, and those that decrypt for one uplink and urgency.
 // More would mostly wait for the lock of an uplink's scheduler.
-const maxQueueCount = 8
+const MaxQueueCount = 8
 
 // deviceQueueLength holds one host's burst, or its flood while the process waits for a CPU, because an overflow drops the
-// packets of all hosts alike. The queue adds little delay, since the reader runs ahead of the forwarding (see readAheadCost).
+// packets of all hosts alike. The queue adds little delay, since the reader runs ahead of the forwarding (see forwarder/egress.go).
 const deviceQueueLength = 8192
 
-// maxSegmentCount is the device's gso_max_segs. The kernel itself splits a packet that has more segments.
-const maxSegmentCount = 128
-
-// Device is the part of a TUN device that carries packets. See tun.Device.
-type Device interface {
-	// Queues returns the same queues at each call. All packets of a flow are in one.
-	Queues() []DeviceQueue
-	// Write is safe for concurrent use.
-	Write(buffers [][]byte, offset int) (int, error)
-	// WriteFrame writes one packet with its offload header. It is safe for concurrent use.
-	WriteFrame(frame []byte) error
-	Close() error
-}
-
-// DeviceQueue is one source of a Device's packets. It is not safe for concurrent use.
-type DeviceQueue interface {
-	// ReadFrame reads a packet with its offload header (see ippacket.Header.ParseFrame). size is 0 if
-	// none is queued, which is rare if mayBlock is true. An error is permanent.
-	ReadFrame(buffer []byte, mayBlock bool) (size int, err error)
-}
+// MaxSegmentCount is the device's gso_max_segs. The kernel itself splits a packet that has more segments.
+const MaxSegmentCount = 128
 
 // tunInterface is the open files of one network interface.
 type tunInterface struct {
@@ -231,7 +213,7 @@ func configureInterface(name string, index, mtu int) (isPresent bool, err error)
 		return false, nil
 	}
 	if err == nil && (link.Attrs().MTU != mtu || link.Attrs().Flags&net.FlagUp == 0) {
-		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetGSOMaxSegs(link, maxSegmentCount), netlink.LinkSetUp(link))
+		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetGSOMaxSegs(link, MaxSegmentCount), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return true, fmt.Errorf("bring up TUN device %q with MTU %d: %w", name, mtu, err)

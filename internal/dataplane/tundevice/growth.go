@@ -1,4 +1,4 @@
-package forwarder
+package tundevice
 
 import (
 	"errors"
@@ -28,7 +28,7 @@ type deviceGrowth struct {
 }
 
 // countCall gives a busy device all of its queues. Flows then change their queues, which may reorder a few packets once.
-func (d *TUNDevice) countCall() {
+func (d *Device) countCall() {
 	growth := &d.growth
 	if !growth.isPending.Load() || growth.callCount.Add(1)%busyCallCount != 0 {
 		return
@@ -39,7 +39,7 @@ func (d *TUNDevice) countCall() {
 	}
 }
 
-func (d *TUNDevice) addQueues() {
+func (d *Device) addQueues() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isClosed() || d.isReadingStopped.Load() {

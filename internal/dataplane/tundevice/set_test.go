@@ -1,4 +1,4 @@
-package forwarder
+package tundevice
 
 import (
 	"errors"
@@ -10,9 +10,11 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
 
+const testMTU = 1372
+
 func TestFirstWriteToASegmentsDeviceMayBeAFrame(t *testing.T) {
 	netnstest.EnterNamespace(t)
-	device, err := NewDeviceSet(&TUNDevice{mtu: DefaultMTU}, nil).OpenSegmentDevice(1)
+	device, err := NewSet(&Device{mtu: testMTU}, nil).OpenSegmentDevice(1)
 	if err != nil {
 		t.Skipf("this test requires /dev/net/tun: %v", err)
 	}
@@ -29,12 +31,12 @@ func TestFirstWriteToASegmentsDeviceMayBeAFrame(t *testing.T) {
 
 func TestSegmentsDeviceOutlastsACrashAndGrowsWhenBusy(t *testing.T) {
 	netnstest.EnterNamespace(t)
-	crashed, err := openDevice("pmseg1", DefaultMTU, true, nil)
+	crashed, err := openDevice("pmseg1", testMTU, true, nil)
 	if err != nil {
 		t.Skipf("this test requires /dev/net/tun: %v", err)
 	}
 	_ = crashed.current.Load().Close()
-	device, err := openDevice("pmseg1", DefaultMTU, true, nil)
+	device, err := openDevice("pmseg1", testMTU, true, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,6 @@
-package forwarder
+// Package tundevice opens the TUN devices between the forwarder and the local hosts, repairs them,
+// and hands them over to the next program at a restart.
+package tundevice
 
 import (
 	"cmp"
@@ -13,9 +15,9 @@ import (
 // recreateInterval paces the attempts to create a device again, for example while another interface has its name.
 const recreateInterval = time.Second
 
-// TUNDevice is a Device that creates its network interface again if that is deleted.
-// The kernel removes the interface, with its routes, when the TUNDevice is closed or the process ends. That of a segment outlasts a crash.
-type TUNDevice struct {
+// Device is a TUN device that creates its network interface again if that is deleted.
+// The kernel removes the interface, with its routes, when the Device is closed or the process ends. That of a segment outlasts a crash.
+type Device struct {
 	name             string
 	mtu              int
 	queueCount       int
@@ -25,25 +27,32 @@ type TUNDevice struct {
 	closed           chan struct{}
 	readingStopped   chan struct{} // ends the readers of the queues that do not exist yet
 	stopReading      func()
-	isReadingStopped atomic.Bool // see DeviceSet.StopReading
+	isReadingStopped atomic.Bool // see Set.StopReading
 
 	mutex       sync.Mutex // serializes replacing and closing current
 	recreateErr error      // of the last attempt
 }
 
-// tunQueue is the queue with one index in the current interface of a TUNDevice.
+// Queue is one source of a Device's packets. It is not safe for concurrent use.
+type Queue interface {
+	// ReadFrame reads a packet with its offload header (see ippacket.Header.ParseFrame). size is 0 if
+	// none is queued, which is rare if mayBlock is true. An error is permanent.
+	ReadFrame(buffer []byte, mayBlock bool) (size int, err error)
+}
+
+// tunQueue is the queue with one index in the current interface of a Device.
 type tunQueue struct {
-	device *TUNDevice
+	device *Device
 	index  int
 }
 
-// OpenDevice creates a TUN device with segmentation offloads and a queue for each core, and brings it up.
-func OpenDevice(name string, mtu int, inherited *InheritedQueues) (*TUNDevice, error) {
+// Open creates a TUN device with segmentation offloads and a queue for each core, and brings it up.
+func Open(name string, mtu int, inherited *InheritedQueues) (*Device, error) {
 	return openDevice(name, mtu, false, inherited)
 }
 
-func openDevice(name string, mtu int, isLazy bool, inherited *InheritedQueues) (*TUNDevice, error) {
-	queueCount, descriptors := min(runtime.GOMAXPROCS(0), maxQueueCount), inherited.take(name)
+func openDevice(name string, mtu int, isLazy bool, inherited *InheritedQueues) (*Device, error) {
+	queueCount, descriptors := min(runtime.GOMAXPROCS(0), MaxQueueCount), inherited.take(name)
 	initialCount := queueCount
 	if isLazy && len(descriptors) <= 1 {
 		initialCount = 1
@@ -52,7 +61,7 @@ func openDevice(name string, mtu int, isLazy bool, inherited *InheritedQueues) (
 	if err != nil {
 		return nil, err
 	}
-	d := &TUNDevice{name: name, mtu: mtu, isLazy: isLazy, queueCount: max(queueCount, len(created.queues)), closed: make(chan struct{})}
+	d := &Device{name: name, mtu: mtu, isLazy: isLazy, queueCount: max(queueCount, len(created.queues)), closed: make(chan struct{})}
 	d.growth.finished, d.readingStopped = make(chan struct{}), make(chan struct{})
 	d.stopReading = sync.OnceFunc(func() { close(d.readingStopped) })
 	d.growth.isPending.Store(len(created.queues) < queueCount)
@@ -60,15 +69,15 @@ func openDevice(name string, mtu int, isLazy bool, inherited *InheritedQueues) (
 	return d, nil
 }
 
-// Queues implements Device.
-func (d *TUNDevice) Queues() (queues []DeviceQueue) {
+// Queues returns the same queues at each call. All packets of a flow are in one.
+func (d *Device) Queues() (queues []Queue) {
 	for index := range d.queueCount {
 		queues = append(queues, tunQueue{device: d, index: index})
 	}
 	return queues
 }
 
-// ReadFrame implements DeviceQueue. It fails permanently only after the device's Close, or DeviceSet.StopReading.
+// ReadFrame implements Queue. It fails permanently only after the device's Close, or Set.StopReading.
 func (q tunQueue) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 	for {
 		current := q.device.current.Load()
@@ -97,7 +106,7 @@ func (q tunQueue) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 }
 
 // replaceInterface does nothing if the reader of another queue has already replaced failed.
-func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
+func (d *Device) replaceInterface(failed *tunInterface) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isClosed() {
@@ -115,7 +124,7 @@ func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
 	return err
 }
 
-func (d *TUNDevice) isClosed() bool {
+func (d *Device) isClosed() bool {
 	select {
 	case <-d.closed:
 		return true
@@ -124,20 +133,20 @@ func (d *TUNDevice) isClosed() bool {
 	}
 }
 
-// Write implements Device.
-func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
+// Write coalesces and writes packets, as tun.Device does. It is safe for concurrent use.
+func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
 	d.countCall()
 	return d.current.Load().Write(buffers, offset)
 }
 
-// WriteFrame implements Device.
-func (d *TUNDevice) WriteFrame(frame []byte) error {
+// WriteFrame writes one packet with its offload header. It is safe for concurrent use.
+func (d *Device) WriteFrame(frame []byte) error {
 	d.countCall()
 	return d.current.Load().WriteFrame(frame)
 }
 
 // Repair undoes another program's changes to the interface: its name, namespace, MTU and administrative state.
-func (d *TUNDevice) Repair() error {
+func (d *Device) Repair() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isClosed() {
@@ -153,8 +162,8 @@ func (d *TUNDevice) Repair() error {
 	return err
 }
 
-// Close implements Device. It must be called once.
-func (d *TUNDevice) Close() error {
+// Close deletes the interface. It must be called once.
+func (d *Device) Close() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	close(d.closed)
