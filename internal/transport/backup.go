@@ -157,7 +157,8 @@ func (t *Transport) openNATsToSites(now mesh.Time) {
 			p := t.peers.Get(site.ID)
 			isOpen := p != nil && isRecent(now, p.getTunnel(path).receiveTime, mappingRefreshInterval)
 			if !isOpen && isPublic(site.Uplink(path.Remote)) && t.needsSignal(now, path.Local) {
-				t.Send(now, path, mesh.Routine, pingMessage)
+				// Like scheduled probes, these rounds have a fixed rate. The signals of another uplink must not take their budget.
+				t.sendMessage(now, path, mesh.Routine, mesh.ClassAgreed, pingMessage)
 			}
 		}
 	}

@@ -68,3 +68,33 @@ func TestOnlyTheFirstRoundOfASweepIsLarge(t *testing.T) {
 		}
 	}
 }
+
+// The signals for the closed tunnels of the office's broadband uplink spend its whole budget for the silent relays.
+func TestSignalsDoNotKeepACellularNATClosedToSilentRelays(t *testing.T) {
+	const siteCount, roundCount = 12, 5
+	network := newSizedTestNetwork(t, siteCount, 1)
+	network.connectHomeRelays()
+	office := network.getNode(officeA)
+	office.hasFlows = true
+	run := func(duration time.Duration) {
+		network.runPeriodically(duration, tickInterval, func() {
+			for site := officeB; site <= siteCount; site++ {
+				office.requestEcho(mesh.Path{Site: site})
+			}
+			office.MaintainReachability(network.now)
+		})
+	}
+	run(time.Second)
+	pingCount, relayEndpoint := 0, network.getNode(relayA).links[1].endpoint
+	network.filter = func(packet *testPacket) bool {
+		if packet.sender == office.links[1] && packet.destination == relayEndpoint {
+			pingCount++
+		}
+		return packet.sender.node == office
+	}
+	run(mappingRefreshInterval + maxRelaySilence)
+	pingCount = 0
+	if run(roundCount * homeCheckInterval); pingCount < roundCount {
+		t.Errorf("%d packets from the cellular uplink to the relay in %d rounds, expected one in each", pingCount, roundCount)
+	}
+}
