@@ -138,3 +138,5 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 4000025 | `failover` | An isolation ended with only a relayed path of 1.1 s. The tunnel to the relay got one probe a second, and the search then waited for the relay's report | Fixed: 2.2 to 2.6 s in the test |
 | 4000025 | `availability` | A flow was refused after 4 s, while the second round trip on a path of 2.4 s was in flight | Fixed |
 | 4000050 | `availability` | Towards a silent hub, the test of an idle tunnel lacked its budget, so the tunnel stayed alive for 7 s and a tuple waited for that site | Fixed |
+| 4000186 | P4 | After a pause, one batch of a tick marked a tunnel's monitor for removal. A flow activated the site before the last batch removed it, so nothing tested that tunnel | Fixed: the end of the tick decides |
+| 4000237 | `failover` | A site behind two NATs heard no relay. The signals of its dead uplink spent the budget for the one relay that returned, so its other NAT stayed closed | Fixed: those pings need no budget |

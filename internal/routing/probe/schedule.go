@@ -220,7 +220,12 @@ func (m *Monitor) isReportedDown(now mesh.Time) bool {
 		now.Sub(m.Peer.statusTime) < MaxIdleProbeInterval && now.Sub(m.inbound.arrivalTime) > MaxIdleProbeInterval
 }
 
-// sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
+// hasExpired reports whether neither end has needed the path for a whole window.
+func (m *Monitor) hasExpired(now mesh.Time) bool {
+	return now.Sub(max(m.inbound.arrivalTime, m.lastTestTime)) > estimator.WindowDuration && m.getRate(now) == RateNone && !m.isOwnerUnreachable(now)
+}
+
+// sendScheduledProbe sends the probe that is due and schedules the next, or lists an idle monitor for removal.
 func (p *Shard) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 	monitor.Peer.updateFastest(monitor)
 	rate, class := monitor.getRate(now), mesh.ClassAgreed
@@ -233,12 +238,13 @@ func (p *Shard) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		p.budget.spentCount++
 	}
 	monitor.nextSendTime = p.findSendTime(monitor, rate)
-	isOwnerUnreachable := monitor.isOwnerUnreachable(now)
-	if isOwnerUnreachable {
+	if monitor.isOwnerUnreachable(now) {
 		p.openLocalNATs(now, monitor.Peer)
 	}
 	if rate == RateNone && monitor.demand.announcedRate == RateNone { // The last probe has announced that none follows.
-		monitor.isRemoved = !isOwnerUnreachable && now.Sub(max(monitor.inbound.arrivalTime, monitor.lastTestTime)) > estimator.WindowDuration
+		if monitor.hasExpired(now) {
+			p.expiredMonitors = append(p.expiredMonitors, monitor)
+		}
 		return
 	}
 	if monitor.isReportedDown(now) {

@@ -89,9 +89,9 @@ type Shard struct {
 	lateness       lateness
 	isolation      isolationTest
 
-	tickTime        mesh.Time // the scheduled time of the latest tick
-	tickCursor      int       // the index of the next monitor that the tick visits
-	hasRemovals     bool
+	tickTime        mesh.Time  // the scheduled time of the latest tick
+	tickCursor      int        // the index of the next monitor that the tick visits
+	expiredMonitors []*Monitor // found in the current tick, which removes them at its end
 	lastContactTime mesh.Time
 	backlogTime     mesh.Time     // when the sockets may last have overflowed
 	stallTime       mesh.Time     // the end of the latest stall
@@ -176,7 +176,10 @@ func (p *Shard) ContinueTick(now mesh.Time) bool {
 		}
 		p.serviceMonitor(now, p.monitors[p.tickCursor])
 	}
-	if p.hasRemovals {
+	if len(p.expiredMonitors) > 0 {
+		for _, monitor := range p.expiredMonitors { // A flow may have come to need it since an earlier batch of this tick.
+			monitor.isRemoved = monitor.isRemoved || monitor.hasExpired(now)
+		}
 		p.deleteRemovedMonitors(now)
 	}
 	p.reviewStreamGroups(now)
@@ -204,7 +207,6 @@ func (p *Shard) serviceMonitor(now mesh.Time, monitor *Monitor) {
 	}
 	if now >= monitor.nextSendTime {
 		p.sendScheduledProbe(now, monitor)
-		p.hasRemovals = p.hasRemovals || monitor.isRemoved
 	}
 	p.updateWorkTime(monitor)
 }
@@ -302,7 +304,7 @@ func (p *Shard) ProbingDuration(now, since mesh.Time) time.Duration {
 }
 
 func (p *Shard) deleteRemovedMonitors(now mesh.Time) {
-	p.hasRemovals, p.tickCursor = false, 0
+	p.expiredMonitors, p.tickCursor = nil, 0
 	isRemoved := func(monitor *Monitor) bool { return monitor.isRemoved }
 	for _, monitor := range p.monitors {
 		if monitor.isRemoved {

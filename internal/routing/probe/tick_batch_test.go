@@ -35,3 +35,26 @@ func TestTickOfBurstsIsSentInShortBatches(t *testing.T) {
 		t.Errorf("%d probes in the tick, expected %d", totalCount, expected)
 	}
 }
+
+// The gateway decides flows between two batches, after the first has found a monitor expired.
+func TestSiteThatIsActivatedDuringATickKeepsItsTunnels(t *testing.T) {
+	const siteCount, activatedSite = 2 * maxTickBatchSize, mesh.SiteID(2)
+	shard := NewShard(startTime, Options{
+		Site: 1, Config: configtest.New(t, siteCount), TickInterval: tickInterval, Random: rand.New(rand.NewPCG(1, 1)),
+		Sender: &tunnelEnd{}, Estimator: estimator.New(true), MissCount: 1,
+	})
+	for site := activatedSite; site <= siteCount; site++ {
+		shard.MonitorPath(mesh.Path{Site: site})
+	}
+	now := startTime.Add(time.Minute)
+	if shard.StartTick(now); shard.ContinueTick(now) {
+		t.Fatal("the tick has one batch, expected several")
+	}
+	shard.ActivatePeer(now, activatedSite, mesh.Never)
+	for isComplete := false; !isComplete; {
+		isComplete = shard.ContinueTick(now)
+	}
+	if shard.FindPeer(activatedSite).findMonitor(mesh.Path{Site: activatedSite}) == nil || len(shard.Peers()) != 1 {
+		t.Errorf("%d peers, expected only the activated one, with its first tunnel", len(shard.Peers()))
+	}
+}
