@@ -19,6 +19,8 @@ type combinedFault func(r *combinedRun, gateway *testSite) (undo func())
 
 var combinedFaults = map[string]combinedFault{
 	"uplink":     (*combinedRun).failOneUplink,
+	"interface":  (*combinedRun).changeUplinkInterface,
+	"mtu":        (*combinedRun).shrinkUnderlayMTU,
 	"flap":       (*combinedRun).flapUplink,
 	"loss":       (*combinedRun).addLoss,
 	"split":      (*combinedRun).splitMesh,
@@ -80,6 +82,32 @@ func (r *combinedRun) flapUplink(gateway *testSite) func() {
 		time.Sleep(time.Duration(r.random.IntN(300)) * time.Millisecond)
 	}
 	return nil
+}
+
+// changeUplinkInterface takes an uplink's interface down, renames it or takes its addresses, at a site without a NAT.
+func (r *combinedRun) changeUplinkInterface(gateway *testSite) func() {
+	if gateway.id == internetOnlySite || len(r.episode.failedUplinks[gateway]) > 0 {
+		return nil
+	}
+	index := r.random.IntN(2)
+	name := []string{"mpls", "isp"}[index]
+	script := []string{"ip link set dev NAME down", "ip link set dev NAME down; ip link set dev NAME name other up", "ip address flush dev NAME scope global"}
+	step := strings.ReplaceAll(script[r.random.IntN(len(script))], "NAME", name)
+	r.logStep("%s", step)
+	r.episode.failedUplinks[gateway] = append(r.episode.failedUplinks[gateway], name)
+	gateway.gateway.runScript("%s", step)
+	return func() {
+		gateway.gateway.runScript(`! ip link set dev other down || ip link set dev other name %[1]s; ip link set dev %[1]s up
+			ip address replace 198.%[2]d.%[3]d.2/24 dev %[1]s; ip route replace default via 198.%[2]d.%[3]d.1 metric %[4]d
+			ip address replace 2001:db8:%[2]d:%[3]d::2/64 dev %[1]s; ip route replace default via 2001:db8:%[2]d:%[3]d::1 metric %[4]d`,
+			name, 18+index, gateway.id, 101+index)
+	}
+}
+
+// shrinkUnderlayMTU silently drops an uplink's large tunnel packets, so that the gateways must split them.
+func (r *combinedRun) shrinkUnderlayMTU(gateway *testSite) func() {
+	port := fmt.Sprint(r.drawUplink(gateway), gateway.id)
+	return r.dropInUnderlay("oifname " + port + " udp sport 7470 udp length > 1290")
 }
 
 func (r *combinedRun) addLoss(*testSite) func() {
@@ -268,8 +296,12 @@ func (r *combinedRun) removeSegment(*testSite) func() {
 	return r.undoEdit(fmt.Sprintf("site set site-%[1]d segments.%[2]s.prefixes=10.0.%[1]d.0/24,fd00:%[1]d::/64", id, segment))
 }
 
+// withdrawRoutes takes the learned routes from one member, from the server's site, or else from the whole cluster.
 func (r *combinedRun) withdrawRoutes(gateway *testSite) func() {
-	gateways := [][]*testSite{{r.server}, r.listGateways(clusterSite), {r.sites[clusterMemberIDs[r.random.IntN(3)]]}}[r.random.IntN(3)]
+	gateways := r.listGateways(clusterSite)
+	if gateway == r.server || slices.Contains(gateways, gateway) {
+		gateways = []*testSite{gateway}
+	}
 	for _, gateway = range gateways {
 		r.logStep("withdraw at %s", gateway.getName())
 		r.episode.withdrawn[gateway] = true

@@ -54,14 +54,15 @@ type episode struct {
 
 type combinedRun struct {
 	combinedMesh
-	random     *rand.Rand
-	record     *trafficRecord
-	captures   map[segmentHost]*cleartextCapture
-	processes  map[*testSite][]*process
-	isStopped  map[*testSite]bool
-	isStalled  map[*recordedFlow]bool // has been reported
-	episode    *episode
-	tableCount int
+	random           *rand.Rand
+	record           *trafficRecord
+	captures         map[segmentHost]*cleartextCapture
+	processes        map[*testSite][]*process
+	isStopped        map[*testSite]bool
+	isStalled        map[*recordedFlow]bool // has been reported
+	episode          *episode
+	hasEarlierFaults bool
+	tableCount       int
 	// rebootTimes holds the end of the last episode in which a gateway of the site rebooted.
 	rebootTimes map[mesh.SiteID]time.Time
 }
@@ -169,6 +170,7 @@ func (r *combinedRun) runEpisode(faults []string) {
 	}
 	violations := r.waitForRecovery()
 	violations = slices.Concat(violations, r.checkFlows(), r.checkCaptures())
+	r.hasEarlierFaults = len(faults) > 0
 	if report := fmt.Sprintf("episode %s\n%s", strings.Join(faults, "+"), strings.Join(e.steps, "\n")); len(violations) > 0 {
 		r.tb.Errorf("%s\nVIOLATION %s", report, strings.Join(violations, "\nVIOLATION "))
 	} else {
@@ -223,6 +225,9 @@ func (r *combinedRun) isReachable(id mesh.SiteID, flow *recordedFlow) bool {
 		uplinks = uplinks[1:]
 	}
 	gateways := r.listGateways(id)
+	if id == clusterSite && r.hasEarlierFaults && len(e.lostLANs) > 0 { // A flow stays at a member without a LAN until its dwell time ends.
+		return false
+	}
 	// The router keeps sending to a member that hangs, or that lacks only the uplink which a policy permits.
 	if slices.ContainsFunc(gateways, func(gateway *testSite) bool {
 		return e.paused[gateway] || e.disturbed[gateway] || flow.destination.Port() == repairedPort && slices.Contains(e.failedUplinks[gateway], "isp")
@@ -254,6 +259,9 @@ func (r *combinedRun) getOutageLimit(flow *recordedFlow) (limit time.Duration) {
 		return 0
 	case flow.client.site.id == clusterSite && slices.Contains(flow.servers, restrictedSite) && len(e.lostLANs) > 0:
 		return 0 // Its replies may reach a member that has not seen it, which a one-way denial does not permit for UDP.
+	case slices.Contains(combinedTargets.learned, flow.destination.Addr()) && (e.withdrawn[r.sites[7]] != e.withdrawn[r.sites[8]] ||
+		e.withdrawn[r.sites[8]] != e.withdrawn[r.sites[9]]):
+		return 0 // A member drops the replies from a prefix that only the others announce.
 	case flow.kind == streamFlow: // Its retransmission timeout doubles.
 		return 0
 	case len(flow.servers) == 0 && flow.client.site.id == clusterSite: // Its default route leads to one member.
