@@ -134,8 +134,9 @@ func TestLossStartsRepairOnlyWithAGrant(t *testing.T) {
 		"no loss":                       {func(f *fixture) { f.lostPerTick = 0 }, false, false},
 		"a peer of release 0.3":         {func(f *fixture) { f.featureLevel = 4 }, false, false},
 		"no room at the receiver":       {func(f *fixture) { f.hasRoom = false }, false, false},
-		"a transfer before the verdict": {func(f *fixture) { f.rate = 10 * units.Mbit }, false, true},
-		"a transfer after the verdict":  {func(f *fixture) { f.rate, f.cause.RandomLoss = 10*units.Mbit, 0.03 }, true, true},
+		"a transfer's light loss":       {func(f *fixture) { f.rate = 10 * units.Mbit }, true, true},
+		"heavy loss before the verdict": {func(f *fixture) { f.rate, f.lostPerTick = 10*units.Mbit, 4 }, false, true},
+		"heavy loss after the verdict":  {func(f *fixture) { f.rate, f.lostPerTick, f.cause.RandomLoss = 10*units.Mbit, 4, 0.1 }, true, true},
 	} {
 		f := newFixture(t, wired)
 		f.lostPerTick = 1

@@ -15,8 +15,10 @@ import (
 
 const (
 	// maxLightRate is the rate of one priority on one path up to which wire.RepairLight covers it. TCP would answer
-	// the repair of a policer's loss with a higher rate, so a faster class must wait for the verdict of rate control.
+	// the repair of a policer's loss with a higher rate, so a faster class is covered only while the measured loss is at most
+	// maxLightLoss. That bounds the excess at a policer until the verdict of rate control, and saves TCP's window on a lossy line.
 	maxLightRate = 2 * units.Mbit
+	maxLightLoss = 0.06
 	// maxGrantAge is the longest wait in a socket buffer after which a grant still describes the present.
 	maxGrantAge = 500 * time.Millisecond
 	// Paths with equal conditions share a plan. The cache holds sparePlanCount more than there are grants.
@@ -97,12 +99,13 @@ func (c *Controller) measureConditions(now mesh.Time, held *heldGrant, rates *Ra
 		next.roundTrip = min(next.roundTrip, previous) // The receiver's hold must not grow with the queue.
 	}
 	deferred, _ := listDeferredPriorities(rates, &held.RepairGrant)
+	hasLightLoss := held.Evidence == wire.EvidenceMeasured && !held.IsBursty && held.Loss <= maxLightLoss
 	for priority, rate := range rates {
 		if deferred.Contains(priority) {
 			continue
 		}
 		isCritical := priority <= policy.LowestCriticalPriority
-		if held.Level >= wire.RepairRetransmission || isCritical || rate <= maxLightRate {
+		if held.Level >= wire.RepairRetransmission || hasLightLoss || isCritical || rate <= maxLightRate {
 			next.retransmitted = next.retransmitted.With(priority)
 		}
 		if isCritical || held.Level == wire.RepairFull && (monitor.MeteredCount == 0 || priority <= policy.LowestInteractivePriority) {

@@ -96,6 +96,24 @@ func BenchmarkLossyLine(b *testing.B) {
 	}
 }
 
+// BenchmarkPolicedLine measures what repair costs a call beside a download, on a line that drops whatever exceeds half of its stated rate.
+func BenchmarkPolicedLine(b *testing.B) {
+	const duration, policedRate = 20 * time.Second, lossyLineRate / 2
+	for _, hasRepair := range []bool{true, false} {
+		b.Run(fmt.Sprint("repair=", hasRepair), func(b *testing.B) {
+			m, lines := newLossyLineMesh(b, 1, hasRepair)
+			lines[0].setRates(lineRates{policedRate, policedRate, time.Millisecond})
+			call := m.client.host.startStream(newVoiceOptions(serverIPv4))
+			download := m.finishTransfer(m.startTransfer(fmt.Sprintf("--reverse --congestion cubic --time %.0f", duration.Seconds())))
+			result := call.finishStream()
+			b.ReportMetric(100*float64(result.LostCount)/float64(result.SentCount), "call-round-trip-loss-%")
+			b.ReportMetric(100*download.BitRate/float64(policedRate), "download-%-of-line")
+			b.ReportMetric(100*float64(8*m.server.sumMetrics("repair_sent_bytes_total"))/duration.Seconds()/float64(policedRate), "repair-%-of-line")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
 func (n *namespace) servePayments() {
 	var listener net.Listener
 	n.runInside(func() (err error) {
