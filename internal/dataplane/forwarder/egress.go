@@ -43,7 +43,7 @@ type egress struct {
 func (f *Forwarder) newEgress(input *lan) *egress {
 	return &egress{
 		Forwarder: f, lan: input, segmenter: ippacket.Segmenter{Headroom: segmentHeadroom},
-		critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.counters.sent)},
+		critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.sentTraffic)},
 	}
 }
 

@@ -162,7 +162,7 @@ type releaser struct {
 }
 
 func (f *Forwarder) runRelease(ctx context.Context) {
-	worker := &releaser{Forwarder: f, run: packetRun{output: f.newTransmitter(&f.counters.sent)}, answers: f.newTransmitter(nil)}
+	worker := &releaser{Forwarder: f, run: packetRun{output: f.newTransmitter(&f.sentTraffic)}, answers: f.newTransmitter(nil)}
 	for waitForRound(ctx, false, 0, f.held.signal) {
 		flows, hasMore := f.held.released.takeItems(releaseBatchSize)
 		if hasMore {
@@ -208,7 +208,7 @@ func (w *releaser) releasePacket(held *heldFlow, packet *heldPacket) (next reque
 		}
 	case packet.arrival != nil:
 		if result = w.trackInbound(&tracked, packet.arrival.path, &packet.arrival.header, w.answers); result.Verdict == conntrack.VerdictForward {
-			w.counters.received.addPacket(len(packet.data))
+			w.receivedTraffic.addPacket(len(packet.data))
 			ippacket.CompleteOmittedChecksum(packet.data)
 			w.deviceWriter.writeDevice(output, [][]byte{append(make([]byte, deviceOffset), packet.data...)})
 		}

@@ -68,7 +68,7 @@ func (f *Forwarder) newIngress(uplink mesh.UplinkIndex) (_ *ingress, freeBuffers
 	buffers, freeBuffers := newDeviceBuffers(udp.MaxSegmentCount)
 	return &ingress{
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
-		transit: packetRun{output: f.newTransmitter(&f.counters.relayed)}, answers: f.newTransmitter(nil),
+		transit: packetRun{output: f.newTransmitter(&f.relayedTraffic)}, answers: f.newTransmitter(nil),
 		batch: deviceBatch{buffers: buffers},
 	}, freeBuffers
 }
@@ -314,7 +314,7 @@ func (f *Forwarder) trackInbound(packet *conntrack.Packet, path mesh.Path, heade
 
 // flushPackets writes the accepted packets to the device. If that refuses them, their paths count them as lost.
 func (w *ingress) flushPackets() {
-	w.received.flushTo(&w.counters.received)
+	w.received.flushTo(&w.receivedTraffic)
 	if w.deviceWriter.writeBatch(&w.batch) {
 		datapath.CountDeliveries(w.now, w.receipts)
 	}

@@ -19,7 +19,7 @@ type batchSender struct {
 }
 
 func (f *Forwarder) newBatchSender() batchSender {
-	return batchSender{local: f.newTransmitter(&f.counters.sent), transit: f.newTransmitter(&f.counters.relayed)}
+	return batchSender{local: f.newTransmitter(&f.sentTraffic), transit: f.newTransmitter(&f.relayedTraffic)}
 }
 
 // sendPackets sends the data packets among packets, grouped by route. The scheduler

@@ -57,7 +57,7 @@ func (f *Forwarder) SetRetention(isEnabled bool) { f.standbys.isEnabled.Store(is
 func (r *packetRun) protectPacket(state *flowState, packet []byte) (peerBootNonce uint64) {
 	f, primary := r.output.forwarder, state.route.Paths.Primary
 	if r.standby == nil {
-		r.standby = &standbyRun{copies: packetRun{output: f.newTransmitter(&f.counters.sent)}}
+		r.standby = &standbyRun{copies: packetRun{output: f.newTransmitter(&f.sentTraffic)}}
 		f.standbys.updateHistories(func(all []*repair.History[sentPacket]) []*repair.History[sentPacket] {
 			return append(all, &r.standby.history)
 		})
@@ -116,7 +116,7 @@ type resend struct {
 }
 
 func (f *Forwarder) runResends(ctx context.Context) {
-	for run := (packetRun{output: f.newTransmitter(&f.counters.sent)}); ; run.flush() {
+	for run := (packetRun{output: f.newTransmitter(&f.sentTraffic)}); ; run.flush() {
 		select {
 		case <-ctx.Done():
 			return

@@ -68,8 +68,8 @@ func (t *Traffic) flushTo(total *trafficCounter) {
 }
 
 type counters struct {
-	sent, received, relayed trafficCounter
-	drops                   [dropCauseCount]atomic.Uint64
+	sentTraffic, receivedTraffic, relayedTraffic trafficCounter
+	drops                                        [dropCauseCount]atomic.Uint64
 }
 
 type trafficCounter struct{ packets, bytes atomic.Uint64 }
@@ -93,13 +93,12 @@ func (f *Forwarder) ReadStatistics() Statistics {
 		f.kernelDrops.collectSocketDrops(f.ports[uplink].Load())
 	}
 	f.kernelDrops.collectDeviceDrops()
-	c := &f.counters
 	statistics := Statistics{
-		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
+		Sent: f.sentTraffic.loadTraffic(), Received: f.receivedTraffic.loadTraffic(), Relayed: f.relayedTraffic.loadTraffic(),
 		Copies: f.ReadTotalCopies(), Repair: f.ReadRepairCounters(), FlowCount: f.countConnections(), ShaperRates: make(map[string]units.Rate),
 	}
-	for cause := range c.drops {
-		statistics.Drops[cause] = c.drops[cause].Load()
+	for cause := range f.drops {
+		statistics.Drops[cause] = f.drops[cause].Load()
 	}
 	for index, uplink := range listUplinks(f.config.Load(), f.options.Site) {
 		drops, shaperRate := f.uplinks[index].readStatistics()
