@@ -109,3 +109,36 @@ func TestBindingTakesItsOwnPathIfNoOtherDelivers(t *testing.T) {
 	f.Run(time.Second)
 	f.expectPath(1, ownPath)
 }
+
+// The update with the group's record is lost, so its first flow is lost too, and the site defers the second.
+func TestLostUpdateWaitsOnlyOnceInTheBacklogOfASite(t *testing.T) {
+	f := newFixture(t)
+	f.remote.RoutineBacklog = 450 * time.Millisecond
+	first := f.openFlow()
+	f.Run(time.Second)
+	addRoutineMember := func(group *pathgroup.Group, port int) {
+		description := pathgroup.Member{ID: f.owner.Table.AllocateMemberID(), Key: newKey(port), Rate: 1000}
+		if _, err := f.owner.Table.AddMember(f.Now, group, description, mesh.Routine); err != nil {
+			t.Fatal(err)
+		}
+	}
+	addRoutineMember(first, 2) // Its acknowledgement states the backlog.
+	f.Run(time.Second)
+	second, err := f.owner.Table.OpenGroup(f.Now, remoteClass, pathgroup.Placement{Decision: mesh.Decision{Path: paths[1]}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	addRoutineMember(second, 3)
+	f.IsDropped = func(mesh.SiteID, wire.GroupMessage, []wire.GroupRecord) bool { return true }
+	f.Run(270 * time.Millisecond)
+	f.IsDropped = nil
+	addRoutineMember(second, 4)
+	f.Run(730*time.Millisecond + 2*f.Delay)
+	if _, inboundCount := f.remote.Table.CountMembers(); inboundCount < 3 {
+		t.Errorf("%d inbound members a second after the third was added, expected at least 3", inboundCount)
+	}
+	f.Run(270 * time.Millisecond)
+	if _, inboundCount := f.remote.Table.CountMembers(); inboundCount != 4 {
+		t.Errorf("%d inbound members a second after the fourth was added, expected 4", inboundCount)
+	}
+}

@@ -48,6 +48,10 @@ const (
 	// A timeout despite that margin suggests loss, and on a congested line a group needs more than two further attempts.
 	// That does not apply to a site that is later than maxBacklogMargin, whose lateness explains the timeout.
 	maxBacklogRetryTimeout = 3 * retryStep
+	// A site that is later than maxExpeditedBacklog soon drops updates as obsolete, and their urgent repetitions would delay its moves.
+	maxExpeditedBacklog = 650 * time.Millisecond
+	// maxReorderTime exceeds the jitter that lets an update overtake an earlier one.
+	maxReorderTime = 50 * time.Millisecond
 	// silentTimeout applies to routine updates while no path to the site is live, so that silence lowers the load.
 	silentTimeout = 5 * time.Second
 
@@ -177,6 +181,22 @@ func (o *outbox) repeatItem(p *peer, sent sentItem, urgency mesh.Urgency, flushT
 	}
 }
 
+// repeatSkippedUpdates sends the routine updates again, as urgent ones, that were sent well before acknowledged and are still
+// unacknowledged. A site handles routine updates in order, so they are lost. A timeout could not tell that from a growing backlog.
+func (o *outbox) repeatSkippedUpdates(now mesh.Time, p *peer, acknowledged *sentUpdate) {
+	for index := 0; index < len(p.updates) && !acknowledged.isExpedited; index++ {
+		update := &p.updates[index]
+		if acknowledged.sendTime.Sub(update.sendTime) < maxReorderTime {
+			return
+		} else if !update.isExpedited {
+			update.isExpedited, o.urgentTime = true, min(o.urgentTime, now)
+			for _, sent := range update.items {
+				o.repeatItem(p, sent, mesh.Urgent, now)
+			}
+		}
+	}
+}
+
 // sendUpdate takes one message's worth of items from the queues of p.
 func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	o.lastSequence++
@@ -185,6 +205,7 @@ func (o *outbox) sendUpdate(now mesh.Time, p *peer) {
 	if p.inFlightCount >= maxRoutineInFlight {
 		urgency = mesh.Urgent
 	}
+	update.isExpedited = urgency == mesh.Urgent
 	o.writer.Reset(wire.GroupMessage{Type: wire.MessageGroupUpdate, Sequence: update.sequence, AckUrgency: urgency})
 	update.items = o.appendRecords(p)
 	if len(p.queues[0])+len(p.queues[1]) == 0 {
@@ -262,9 +283,14 @@ func (o *outbox) handleAck(now mesh.Time, path mesh.Path, ack *wire.GroupMessage
 		p.preferredPath, p.avoidsPreferred = path, false
 	}
 	p.attempt, p.silenceTime = 0, 0
+	repeatUrgency := mesh.Routine
+	if p.backlog.getMargin(now) > 0 && p.backlog.duration < maxExpeditedBacklog { // P6 leaves no time to wait in the site's backlog twice.
+		repeatUrgency = mesh.Urgent
+		o.repeatSkippedUpdates(now, p, &update)
+	}
 	for _, deferredIndex := range ack.DeferredIndexes {
 		if int(deferredIndex) < len(update.items) && update.items[deferredIndex].item != nil {
-			o.repeatItem(p, update.items[deferredIndex], update.urgency, now.Add(routineDelay))
+			o.repeatItem(p, update.items[deferredIndex], max(update.urgency, repeatUrgency), now.Add(routineDelay))
 			update.items[deferredIndex].item = nil
 		}
 	}

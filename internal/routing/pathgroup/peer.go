@@ -34,6 +34,8 @@ type sentUpdate struct {
 	deadline mesh.Time // mesh.Never once it has timed out
 	urgency  mesh.Urgency
 	items    []sentItem // in record order
+	// isExpedited means that it, or a repetition of its items, was sent as urgent, and so passes the site's routine updates.
+	isExpedited bool
 }
 
 type sentItem struct {

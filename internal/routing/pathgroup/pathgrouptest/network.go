@@ -126,6 +126,8 @@ type Node struct {
 	SentBytes, SentCount int
 	// Backlog is how long each message waits before its table reads it. Probes do not wait, as at a hub whose core is busy.
 	Backlog time.Duration
+	// RoutineBacklog is the wait of routine updates alone, as at a hub with shards.
+	RoutineBacklog time.Duration
 	// Configure is optional, and may change the options of each new table.
 	Configure func(*pathgroup.Options)
 	// OnStart is optional, and runs between pathgroup.NewTable and Start.
@@ -256,7 +258,11 @@ func (node *Node) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []by
 	node.SentBytes, node.SentCount, message = node.SentBytes+len(message), node.SentCount+1, bytes.Clone(message)
 	if n.IsDropped == nil || !n.IsDropped(node.Site, header, records) {
 		node.SendDatagram(path, func(receiver *Node, arrival mesh.Path) {
-			receiver.Table.HandleQueuedMessage(n.Now, receiver.Backlog, arrival, message)
+			if backlog := receiver.RoutineBacklog; backlog > 0 && wire.IsRoutineGroupUpdate(message) {
+				receiver.Schedule(backlog, func() { receiver.Table.HandleQueuedMessage(n.Now, backlog, arrival, message) })
+			} else {
+				receiver.Table.HandleQueuedMessage(n.Now, receiver.Backlog, arrival, message)
+			}
 		})
 	}
 	return true
