@@ -105,7 +105,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 	}
 	s.rates = ratecontrol.New(ratecontrol.Options{
 		Site: options.Site, Config: options.Config, Flows: links, Sender: s.transport, HasLineFault: s.estimator.HasLineFault,
-		SiteLoad: set.siteLoad, ShardIndex: index, OnSaturation: s.probes.RecordSaturation,
+		SiteLoad: set.siteLoad, ShardIndex: index, OnSaturation: s.probes.RecordSaturation, OnOverloadEnd: s.probes.RecordOverloadEnd,
 	})
 	s.grants, s.queues = grant.NewIssuer(set.ramp, index, s.transport), grant.NewQueueMeter()
 	s.standbys, s.repairs = s.newStandbyController(), s.newRepairController()

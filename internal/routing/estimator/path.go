@@ -22,6 +22,8 @@ type Estimate struct {
 	QueueDelayMs float64
 	// LossScope is the risk group that is blamed for the loss.
 	LossScope Scope
+	// HasOverloadEnded is true if the loss came from an overload, and has stopped since the load fell.
+	HasOverloadEnded bool
 	// SampleCount is the number of round trips. If it is 0, the estimate is void.
 	SampleCount int
 	OldestTime  mesh.Time
@@ -70,6 +72,8 @@ type Path struct {
 	reportedRoute, reportedQueue groupEstimate // by the remote site
 	reportedCounts               reportedCounts
 	sent                         reportSummary
+
+	overloadExpiryTime mesh.Time // see SetOverloadEnd
 
 	own        Estimate // from series alone
 	ownLoss    [spanCount]lossCount
@@ -142,11 +146,15 @@ func (p *Path) AddLoss(now, startTime mesh.Time, direction Direction, packetCoun
 	}
 }
 
+// SetOverloadEnd makes Estimate.HasOverloadEnded true until expiryTime.
+func (p *Path) SetOverloadEnd(expiryTime mesh.Time) { p.overloadExpiryTime = expiryTime }
+
 // Estimate returns the path's estimate, which is valid until the next call.
 func (p *Path) Estimate(now mesh.Time) *Estimate {
 	if now >= p.expiryTime {
 		p.updateOwnEstimate(now)
 	}
+	p.own.HasOverloadEnded = now < p.overloadExpiryTime
 	hasReports := p.estimator.reports.Len() > 0 || p.reportedRoute.isValid(now) || p.reportedQueue.isValid(now)
 	if !hasReports && !p.estimator.hasFaults {
 		return &p.own

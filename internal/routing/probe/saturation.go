@@ -9,3 +9,12 @@ func (m *Monitor) SaturationTime() mesh.Time {
 	}
 	return m.data.saturationEndTime.Add(-saturationLifetime)
 }
+
+// RecordOverloadEnd calls estimator.Path.SetOverloadEnd for path, if it is monitored.
+func (p *Shard) RecordOverloadEnd(path mesh.Path, expiryTime mesh.Time) {
+	for _, monitor := range p.FindPeer(path.Site).Monitors() {
+		if monitor.Path == path {
+			monitor.samples.SetOverloadEnd(expiryTime)
+		}
+	}
+}

@@ -53,6 +53,8 @@ type Options struct {
 	// OnSaturation is called for each report of a queue that the gateway sends or receives, for each of a known policer that it sends,
 	// and while a limit throttles a transfer for either.
 	OnSaturation func(now mesh.Time, path mesh.Path)
+	// OnOverloadEnd states that, until expiryTime, the recent loss of path is that of an overload which has ended. 0 retracts that.
+	OnOverloadEnd func(path mesh.Path, expiryTime mesh.Time)
 }
 
 // Controller is the receiving and the sending half of rate control at one gateway.
@@ -92,6 +94,7 @@ type pathState struct {
 	limiter  limiter
 	sent     usage
 	headroom pathHeadroom
+	overload overloadWatch
 }
 
 // setLoad tells the detector of a transfer that begins, whose packets may fill a buffer before their rate has shown a surge.
@@ -203,6 +206,7 @@ func (c *Controller) handleCongestionReport(now mesh.Time, state *pathState, rep
 		state.limiter.verdictTime = now
 	default:
 		state.limiter.addReport(now, report)
+		state.overload.addReport(now, &report)
 		c.announceSaturation(now, state.path, report.QueueDelay > lowestDelayTarget)
 	}
 }
@@ -268,6 +272,7 @@ func (c *Controller) Tick(now mesh.Time) {
 	for _, state := range c.paths {
 		c.adjustLimits(now, elapsedTime, state)
 		c.reportHeadroom(now, state)
+		c.announceOverloadEnd(now, state)
 	}
 }
 
@@ -288,6 +293,7 @@ func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh
 	group := state.poolLoss(&period)
 	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors.Get(path), group); isDue && state.load.HasNonCriticalFlows {
 		state.headroom.isArrivalCongested = report.Loss > 0 || report.QueueDelay > lowestDelayTarget
+		state.overload.addReport(now, &report)
 		report.YieldRanks = c.rankClasses(&c.inboundLoads, state)
 		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
 		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)

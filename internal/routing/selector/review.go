@@ -53,6 +53,9 @@ func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 		p.planBaselineReview(now, group, plan, &current, cause)
 		return
 	}
+	if hasOnlyPastLoss(&current, group.Policy, cause) {
+		return
+	}
 	mustLeave, minTime := cause != noCause && cause != mesh.ReasonCongestion, mesh.Time(0)
 	if cause == mesh.ReasonSLABreach {
 		minTime = group.BreachTime // The cause may affect the alternatives too.
@@ -75,6 +78,13 @@ func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 	case group.IsReviewDue && p.isWorthDrifting(&current, best, group.Policy, cause):
 		plan.Reason, plan.Share, plan.IsOptional = mesh.ReasonLowerCost, computeDriftShare(&current, group.Policy, cause), cause == noCause
 	}
+}
+
+// hasOnlyPastLoss reports whether flows that are not critical would leave current only for the loss of an overload that has ended.
+// The flows that have left made room for the others, which together would overload the next link.
+func hasOnlyPastLoss(current *Candidate, flowPolicy *policy.Policy, cause mesh.Reason) bool {
+	return current.Estimate.HasOverloadEnded && !flowPolicy.IsCritical() &&
+		(cause == noCause || cause == mesh.ReasonSLABreach && meetsDelayLimits(&flowPolicy.SLA, &current.Estimate.Mean))
 }
 
 // computeDriftShare returns the probability that a flow leaves current for a lower cost in one review.

@@ -189,3 +189,24 @@ func TestFlowWithoutSLALeavesLossOnlyForAFallbackThatLacksIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCriticalFlowsLeaveTheLossOfAnOverloadThatHasEnded(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		policy         *policy.Policy
+		latencyMs      float64
+		hasEnded       bool
+		expectedReason mesh.Reason
+	}{
+		"lasting loss":        {bulk, 30, false, mesh.ReasonSLABreach},
+		"past loss":           {bulk, 30, true, mesh.ReasonPending},
+		"past loss and delay": {bulk, 400, true, mesh.ReasonSLABreach},
+		"critical flow":       {voice, 30, true, mesh.ReasonSLABreach},
+	} {
+		current := newPath(mpls, testCase.latencyMs, withHeavyLoss)
+		current.Estimate.HasOverloadEnded = testCase.hasEnded
+		group := newGroup(testCase.policy, time.Second, paths{current, newPath(isp, 40)})
+		if reason := newPlanner().Review(now, group).Reason; reason != testCase.expectedReason {
+			t.Errorf("%s: reason %v, expected %v", name, reason, testCase.expectedReason)
+		}
+	}
+}
