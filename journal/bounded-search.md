@@ -152,3 +152,20 @@ A payment flow on a line with 10% of loss should take cellular. Its attempt ende
 | Before | 16 |
 | An attempt continues while its estimate makes progress (not committed) | 10 |
 | The lossy path is sampled in bursts (`9d5efc21`) | 2; in 34 it moves within 6 s |
+
+## Bursts
+
+Counting the bytes of branches by call stack again (162 gateways) showed a peak of 675 kbit/s from 2 to 6 s after the fault, and 280 afterwards. Bursts of probes on paths in use were 300 of that peak.
+A burst continues until its result arrives, which takes 400 ms or more on these paths. Simulated, 101 gateways, seed 2, the first 10 s:
+
+| Change, alone | Mean / p99 |
+|---|--:|
+| Before | 489 / 1,345 |
+| No burst once the lower bound exceeds the loss limit | 489 / 1,345 |
+| **No burst for a marginal path on a blamed uplink** | 445 / 1,307 |
+| **At most 24 probes of bursts in a round trip** | 422 / 915 |
+
+Both are in `8c3cad31`. On 20 runs of five families with loss they changed the avoidable time by factors of 0.98 for critical flows and 1.02 for all, which is noise.
+
+In `cellular-rush` at scale 0.02 the search still collapses a trunk, as in release 0.3 (8.5% and 8.6% of avoidable time on seed 2). The trunk has 4.4 Mbit/s and loses 60%, so every path across it is always under test.
+Those tests are about 4 Mbit/s in each direction, and critical flows about 2.7, so no rate limit can end the loss. The tests would have to fall to a third while flows have no working path, and each of them serves a deadline of 3 s.

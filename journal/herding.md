@@ -105,3 +105,47 @@ A hub now does hand them out, on request: see [grants](grants.md).
 
 With path groups, the family `herd` had 1.8 to 2.1 times the saved baseline's avoidable time, all of it rate limits in seed 4. It was 0.52 times without rate control and 0.74 without redundancy,
 so the guess was that copies filled a trunk which barely sufficed. No trunk was full: [background loss kept the limits of one brief overload alive](false-rate-limits.md).
+
+## The root cause of that regression
+
+It returned after later changes of timing, so the fix above had only avoided it. A timeline of seed 4 showed the mechanism. New flows fill a trunk with a policer by 2%, and it drops packets of every flow. Then two things go wrong, and neither depends on timing:
+
+- **Every flow leaves.** The estimates remember the loss for 10 s, so three quarters of the load moved within a second, most of it after the loss had stopped. That overloaded the other trunk.
+- **The limits outlast their cause.** A sender cannot tell its own cuts from the departure of others, so its limit rose as slowly as on a full link. Flows were throttled for 6 s on a trunk that was half empty. That was 764 of 903 avoidable flow-seconds.
+
+Timing only decides whether a run has such an overload. So the changes were measured on that network with other seeds for its traffic. Simulated, 40 gateways, `--hub-load 3000`, mean avoidable % of all flows:
+
+| Change | Seeds 4 to 16 |
+|---|--:|
+| Before | 2.72 |
+| **Limits rise by the headroom**, up to 0.8 of what the full link delivered (`50b0e3bc`) | 2.50 |
+| The same up to 0.85; up to 0.9 | 1.21; 1.83 |
+| **Up to 0.8, and flows stay once the loss has stopped** | 1.21 |
+| The same up to 0.9; up to 0.97 | 1.26; 1.38 |
+
+Single runs range from 0.2% to 5%, and other changes to routing lie between the rows, so the first rows differ by little more than chance. The last change halved the time in six of ten paired seeds, and raised it in one.
+It left 15 runs of the families with random loss as they were. Staying without the headroom was worse on two of four seeds, because the flows that stay are the ones that are limited.
+A share of 0.97 fails the package's tests with a policer. From 0.75 to 0.9, the test with 50 senders and a buffer of 20 ms passes or fails by chance, as it did before: its mean over twelve other seeds is 0.94 s at 0.8, and 1.02 s without headroom, against a bound of 1.2 s.
+
+| What failed (not committed) | Result |
+|---|---|
+| The headroom of each shard's own paths, from the mean rate during congestion | No gain. A shard whose flows had stayed saw no headroom, and the signal lags behind the load by 300 ms, which lowered the mean by a tenth. Its reports also had the type of another message, and were ignored |
+| Headroom on a link with one sender | It overshoots on a long path, and that sender already returns to its proven rate |
+| A faster release after a short congestion | No gain: nearly every congestion had had another within 30 s |
+| No experiment for loss under 2.5% | Repair needs its verdict before it adds parity |
+
+### The swing of the scenario
+
+In `herd` at scale 0.03, seed 2, both remaining trunks are 98% full. The large one overflows by 1.5%, 16 groups yield within 0.4 s, and the small one gets 25% too much. Its loss then drove out all of its flows, as above.
+Five seeds at scale 0.02, the first 68 s, sums:
+
+| | Overload, s | Swing, % | Avoidable % of all flows |
+|---|--:|--:|--:|
+| Before | 100 | 54 | 13.4 |
+| Yielding in proportion to a queue of 300 ms, alone | 93 | 43 | 11.1 |
+| Yielding only with a grant, alone | 97 | 54 | 12.4 |
+| **Headroom**, at 0.85 and at 0.8 | 82, 88 | 45, 56 | 12.4, 12.4 |
+| And yielding with the square of a queue below 100 ms | 110 | 48 | 13.0 |
+
+Slower yielding trades swing for overload, and was not kept. **What stands in the way** is the size of a step. At that scale one group is about 1.5% of the small trunk, its whole margin, and the feedback takes 0.4 s, in which a dozen move.
+With 3,000 gateways a group is thirty times smaller against the trunk: seed 102 has a swing of 2.3% and no overload.

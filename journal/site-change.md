@@ -31,3 +31,11 @@ The first and the last row of the parts are 95 ms by themselves, which is nearly
 
 A distant relay is the worst case. With a round trip of 250 ms it reports its legs for 600 ms after the fault, and the count then starts up to a second late: `dark-datacenter` seed 2 has
 taken 4.8 s, and had a seventh of that avoidable time after an unrelated change. A leg that stated the time of its last round trip would bound that.
+
+## The bound
+
+At 3,000 gateways, seeds 101, 103 and 105, the mean flow has 190 to 220 ms of this time, and the median 154 to 159. With 101 gateways, 72 of 82 flows lie below 250 ms, nearly all from 120, and the ten that a reported leg delays at 360.
+So a leg with the time of its last round trip would at best bring the mean down to the median, which is **0.029%**, and it was not built.
+
+The median cannot reach 105 ms. A count may begin only when a request is under way on every permitted path, relayed ones included, and a flow of 32 kbit/s shows its first miss after 80 to 120 ms.
+A search at that first miss would save another 50 ms. But a stream also stops whenever its last flow ends, which for payments is every few seconds, so a healthy day would be full of searches over cellular lines and relays.
