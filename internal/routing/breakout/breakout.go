@@ -206,7 +206,7 @@ func (s *Selector) appendProbes(probes []Probe, now mesh.Time, key Link, isInDou
 	if isMetered && !isInDoubt && (probed.selectedTime == 0 || now.Sub(probed.selectedTime) > recentUseDuration) {
 		interval = idleMeteredInterval
 	}
-	isFast := !probed.isFailed && (probed.selectedTime == now && !isMetered || probed.lossCount > 0)
+	isFast := !probed.isFailed && (probed.selectedTime == now && !isMetered || probed.lossCount > 0 || !probed.isMeasured)
 	for _, target := range probed.listDueTargets(now, targets, interval, isFast) {
 		probes = append(probes, Probe{key, target, probed.addProbe(now, target)})
 	}

@@ -168,3 +168,13 @@ func TestSelectionFollowsThePolicyAndForgetsOldSamples(t *testing.T) {
 	n.pending = nil
 	n.expectAfter(t, breakout.TickInterval, noUplink)
 }
+
+// The kernel keeps the connections of the previous process, so an uplink without any measurement may carry some.
+func TestUplinkThatIsSilentSinceTheStartFailsWithinTheFailoverTime(t *testing.T) {
+	n := newNetwork(t, policy.Spec{}, false)
+	n.lossRatios[fiber] = 1
+	n.expectAfter(t, mesh.MaxFailoverTime-500*time.Millisecond, cable)
+	if state := n.selection.States[fiber][breakout.IPv4]; state != breakout.LinkFailed {
+		t.Errorf("state %d, expected LinkFailed", state)
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A round probes every target. Between rounds, one target is probed each fastInterval while the link is in use or in doubt.
+	// A round probes every target. Between rounds, one target is probed each fastInterval while the link is in use, in doubt or unmeasured.
 	roundInterval, idleMeteredInterval = time.Second, 5 * time.Second
 	fastInterval                       = 100 * time.Millisecond
 	// recentUseDuration is how long a metered link is assumed to carry connections after it was last selected.
@@ -46,9 +46,10 @@ type link struct {
 	silenceTime mesh.Time
 
 	// reviewProbes sets these.
-	timeout   time.Duration
-	lossCount int // the send times, since that of the newest answered probe, whose probes are overdue
-	isFailed  bool
+	timeout    time.Duration
+	lossCount  int // the send times, since that of the newest answered probe, whose probes are overdue
+	isFailed   bool
+	isMeasured bool // a probe has an answer
 }
 
 func (l *link) recordAnswer(now mesh.Time, source netip.Addr, sequence uint16) (sendTime mesh.Time, delay time.Duration) {
@@ -75,7 +76,7 @@ func (l *link) reviewProbes(now mesh.Time) {
 			longest, answeredTime = max(longest, sent.roundTrip), sent.sendTime
 		}
 	}
-	if l.timeout = longest + longest/2 + timeoutMargin; longest == 0 {
+	if l.timeout, l.isMeasured = longest+longest/2+timeoutMargin, longest != 0; !l.isMeasured {
 		l.timeout = initialTimeout
 	}
 	var firstLossTime mesh.Time
