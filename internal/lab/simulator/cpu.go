@@ -28,9 +28,11 @@ const (
 	taskCost        = time.Microsecond       // of passing a task to another thread
 	signalCost      = 3 * time.Microsecond   // of waking another thread
 
-	// The core's thread bears only these parts of flowEventCost. Other goroutines encode the report and collect the garbage.
-	coreFlowEventCost  = 3 * time.Microsecond // of the start or the end of a flow
-	coreFlowChangeCost = time.Microsecond     // of a flow that follows its group, which needs no lookup
+	// With several CPU cores, these replace flowEventCost. The core's thread bears one of the first three.
+	decisionCost   = 3 * time.Microsecond   // of the start or the end of an owned flow
+	bindingCost    = 2 * time.Microsecond   // of the start or the end of an inbound flow
+	flowChangeCost = time.Microsecond       // of a flow that follows its group, which needs no lookup
+	flowReportCost = 2500 * time.Nanosecond // of the other goroutines, which encode the report and collect the garbage
 )
 
 // computeWakeUpCost is 0 for a thread that had no time to sleep.
@@ -48,23 +50,20 @@ func (p *process) charge(cost time.Duration) {
 	p.cpuTime += cost
 }
 
-// chargeFlowEvent divides flowEventCost between the core's thread and the background.
+// chargeFlowEvent charges the running thread. The work of other goroutines occupies the step's CPU core after the step.
 func (p *process) chargeFlowEvent(kind flow.EventKind) {
-	coreCost := coreFlowEventCost
-	if kind == flow.EventMoved || kind == flow.EventRebound || kind == flow.EventSecondPathChanged {
-		coreCost = coreFlowChangeCost
-	}
-	p.charge(coreCost)
-	p.chargeBackground(flowEventCost - coreCost)
-}
-
-// chargeBackground adds cost that the running thread does not wait for. It occupies the step's CPU core after the step.
-func (p *process) chargeBackground(cost time.Duration) {
-	if len(p.cpuIdleTimes) == 1 { // The kernel interleaves the two threads.
-		p.charge(cost)
+	switch {
+	case len(p.cpuIdleTimes) == 1: // The kernel interleaves all threads, and a branch's caches are cold.
+		p.charge(flowEventCost)
 		return
+	case kind == flow.EventBound || kind == flow.EventUnbound:
+		p.charge(bindingCost)
+	case kind == flow.EventMoved || kind == flow.EventRebound || kind == flow.EventSecondPathChanged:
+		p.charge(flowChangeCost)
+	default:
+		p.charge(decisionCost)
 	}
-	cost = time.Duration(float64(cost) / p.cpuSpeed)
+	cost := time.Duration(float64(flowReportCost) / p.cpuSpeed)
 	p.backgroundTime += cost
 	p.cpuTime += cost
 }
