@@ -165,6 +165,7 @@ The core's one thread is the limit. A profile of a million opens at `f894c6d8` (
 | Sending the records, and the history | 0.45 |
 
 The collector takes another 2.2 µs on other cores. The target allows 3.3 µs in all. Caching the ranking would let one batch exceed a path's capacity, so it was not done.
+A later profile had 4.3 µs on that thread, which bounds the rate at 230,000, and 150,000 in fact. Queueing four requests instead of one, and a four times longer backlog of events, gained nothing (122,000 and 128,000 against 136,000, one run each).
 What remains is to merge `Flow`, `Member` and the slot into one record without pointers, or to split the table over threads as the forwarder's is.
 
 ### Costs

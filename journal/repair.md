@@ -110,3 +110,20 @@ The formula flatters repair where a full buffer loses packets in runs, and where
 ## Not built
 
 Retransmission on a standby, standing copies on a standby for long outages, and Reed-Solomon codes. XOR restores one packet of a group, which suffices up to about 5% loss; beyond that copies cost more bytes than a stronger code would.
+
+## A transfer's window before the verdict
+
+A download kept 61% to 73% of a line with 2% loss (five runs), because TCP saw every loss of the first 3 s. Now a class of any rate gets retransmissions before the verdict while the measured loss is at most 6% (`225c4eae`).
+A policer that TCP overruns soon drops more than that, which ends them. Real packets, with both versions running at the same time:
+
+| | Before | After |
+|---|--:|--:|
+| A download under 2% loss each way, % of the line (`BenchmarkLossyLine`) | 61, 67 | 74, 74 |
+| A download through a policer, % of its rate (`BenchmarkPolicedLine`) | 71, 73, 79 | 69, 70, 72 |
+| Repair meanwhile, % of the policer's rate | 0.22 to 0.33 | 0.32 to 0.38 |
+| Round trips that a call beside it lost, of about 2,000 | 0, 0, 0 | 0, 0, 1 |
+
+In the simulator (40 gateways, three tuning seeds) `hidden-policer` had 0.857% of avoidable time against 0.868%, and `light-line-loss`, `light-trunk-loss` and `heavy-line-loss` did not change.
+
+What remains is the start. A download that begins with the loss leaves slow start at its first lost packet, which precedes any grant, and CUBIC's growth from there takes about 6 s.
+Thin classes still retransmit into a policer until the verdict. The table bounds that cost: all repair together is under 0.4% of the policer's rate.
