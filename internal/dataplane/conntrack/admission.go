@@ -33,8 +33,8 @@ func listSites(routes *rib.Table, address netip.Addr) []mesh.SiteID {
 	return routes.ListDestinationSites(destination)
 }
 
-// isSharedAddress reports whether the gateways of several sites may carry the packets of address.
-func isSharedAddress(routes *rib.Table, address netip.Addr) bool {
+// isMultiSiteAddress reports whether the gateways of several sites may carry the packets of address.
+func isMultiSiteAddress(routes *rib.Table, address netip.Addr) bool {
 	destination, _ := routes.LookupDestination(address)
 	return destination.Service != 0 && len(routes.ListDestinationSites(destination)) > 1
 }

@@ -76,7 +76,7 @@ func (t *Table) ListQuerySites(routes *rib.Table, key mesh.ConnectionKey) (sites
 // The held packets are then refused as unreachable, and a later packet asks again.
 func (t *Table) ApplyAnswer(routes *rib.Table, event *pathgroup.Event) (isDecided bool) {
 	answer := event.Answer
-	if answer.IsIncomplete && answer.Site == 0 && !isSharedAddress(routes, answer.Key.RemoteEndpoint().Addr()) {
+	if answer.IsIncomplete && answer.Site == 0 && !isMultiSiteAddress(routes, answer.Key.RemoteEndpoint().Addr()) {
 		return false
 	}
 	t.visitConnection(&answer.Key, func(s *shard, c *connection) {
@@ -86,7 +86,7 @@ func (t *Table) ApplyAnswer(routes *rib.Table, event *pathgroup.Event) (isDecide
 		if c.initiator == mesh.InitiatorUnknown {
 			c.initiator, c.cookie = s.decideInitiator(routes, c, answer)
 			c.setFlag(flagClaimedLocal, c.initiator == mesh.InitiatorUnknown && answer.Initiator == mesh.InitiatorLocal &&
-				isSharedAddress(routes, c.key.LocalEndpoint().Addr()))
+				isMultiSiteAddress(routes, c.key.LocalEndpoint().Addr()))
 		}
 		c.isQuerying, c.version = false, 0
 		c.commitIdentity()
@@ -103,7 +103,7 @@ func (t *Table) ApplyAnswer(routes *rib.Table, event *pathgroup.Event) (isDecide
 func (s *shard) decideInitiator(routes *rib.Table, c *connection, answer *pathgroup.Answer) (_ mesh.Initiator, cookie uint64) {
 	cookie = s.computeCookie(&c.key)
 	// The other sites of a service have other keys. A false answer admits no SYN, and no other flow unless the local host has sent a packet.
-	isShared := isSharedAddress(routes, c.key.LocalEndpoint().Addr())
+	isShared := isMultiSiteAddress(routes, c.key.LocalEndpoint().Addr())
 	mayHaveOpenedElsewhere := isShared && (c.isTCP() || c.isLocalFirst || c.hasFlags(flagLocalHasSent))
 	// A gateway that shares its LAN may have missed the flow, just as one that has lost its state.
 	mayBeForgotten := answer.HasLostState && (isShared || c.hasFlags(flagInDoubt))

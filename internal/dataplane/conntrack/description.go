@@ -34,7 +34,7 @@ func (t *Table) DescribeConnection(key mesh.ConnectionKey) (d Description) {
 
 // MayLackConnection reports whether the local host of key may have opened a flow that the table has no record of.
 func (t *Table) MayLackConnection(now mesh.Time, routes *rib.Table, key mesh.ConnectionKey) bool {
-	return t.hasLostState(now) || isSharedAddress(routes, key.LocalEndpoint().Addr())
+	return t.hasLostState(now) || isMultiSiteAddress(routes, key.LocalEndpoint().Addr())
 }
 
 // ComputeCookie returns the cookie that proves that the local host has opened the connection with key.

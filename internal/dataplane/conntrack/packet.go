@@ -171,7 +171,7 @@ func (t *Table) describeOutbound(packet *Packet, key *mesh.ConnectionKey) (c con
 	// Without an opening packet, a flow may be older than this gateway's state, or have begun at another gateway of its LAN.
 	c.setFlag(flagInDoubt, t.hasLostState(packet.Time))
 	c.isQuerying = !c.isOpened && (c.isTCP() || c.hasFlags(flagInDoubt) || toSecond(packet.Time) < t.takeoverEndSecond.Load() ||
-		isSharedAddress(packet.Routes, packet.Header.Tuple.Source.Addr()))
+		isMultiSiteAddress(packet.Routes, packet.Header.Tuple.Source.Addr()))
 	// A service of another segment opens no flow. The query then only finds the group.
 	if !c.isQuerying || packet.Routes.IsSharedAddress(packet.Segment, packet.Header.Tuple.Destination.Addr()) {
 		c.initiator = mesh.InitiatorLocal
