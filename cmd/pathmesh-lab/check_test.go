@@ -13,7 +13,7 @@ func TestCheckAndSummarizeStoredRuns(t *testing.T) {
 	storeRun := func(digest string) string {
 		example, directory := historytest.BuildExample(t, 0.25), t.TempDir()
 		example.Site(historytest.DCFar).Versions[0].Digest = digest
-		if _, err := report.Generate(example, directory); err != nil {
+		if _, err := report.Progress(nil).Generate(example, directory); err != nil {
 			t.Fatal(err)
 		}
 		return directory

@@ -178,7 +178,7 @@ func checkHostFault(t *testing.T, binary string, expectedKind history.HostFaultK
 				id, site.ProcessChanges, len(site.Deliveries), site.Versions, fault)
 		}
 	}
-	if result, err := report.Regenerate(outputDirectory); err != nil {
+	if result, err := report.Progress(nil).Regenerate(outputDirectory); err != nil {
 		t.Error(err)
 	} else if result.Promises.EditDurability.Violations+result.Promises.VersionOrder.Violations > 0 {
 		t.Errorf("promises %+v, expected no lost edit and no version out of order", result.Promises)

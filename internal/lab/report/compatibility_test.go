@@ -40,7 +40,7 @@ func checkStoredFigures(t *testing.T, storedDirectory string, dataPlane history.
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual, err := Regenerate(directory)
+	actual, err := Progress(nil).Regenerate(directory)
 	if err != nil {
 		t.Fatal(err)
 	}

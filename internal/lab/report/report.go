@@ -147,11 +147,6 @@ func (p Progress) build(h *history.History) (*Report, error) {
 
 // Generate builds the report of h and writes it and h to outputDirectory, unless
 // outputDirectory is empty. It writes h even if h is malformed.
-func Generate(h *history.History, outputDirectory string) (*Report, error) {
-	return Progress(nil).Generate(h, outputDirectory)
-}
-
-// Generate is the function of that name, with progress.
 func (p Progress) Generate(h *history.History, outputDirectory string) (*Report, error) {
 	if outputDirectory == "" {
 		return p.build(h)
@@ -173,11 +168,6 @@ func (p Progress) Generate(h *history.History, outputDirectory string) (*Report,
 }
 
 // Regenerate judges the history that Generate stored in outputDirectory, and replaces the report there.
-func Regenerate(outputDirectory string) (*Report, error) {
-	return Progress(nil).Regenerate(outputDirectory)
-}
-
-// Regenerate is the function of that name, with progress.
 func (p Progress) Regenerate(outputDirectory string) (*Report, error) {
 	startTime := time.Now()
 	h, err := history.Read(filepath.Join(outputDirectory, historyDirectoryName))

@@ -20,7 +20,7 @@ import (
 func generateReport(t *testing.T, h *history.History) (*Report, string) {
 	t.Helper()
 	outputDirectory := filepath.Join(t.TempDir(), "output")
-	report, err := Generate(h, outputDirectory)
+	report, err := Progress(nil).Generate(h, outputDirectory)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,7 +91,7 @@ func TestJSONFileHasThePublicFields(t *testing.T) {
 
 func TestStoredHistoryAndReportGiveTheSameReport(t *testing.T) {
 	expected, outputDirectory := generateReport(t, buildForkedHistory(t, "ff"))
-	for name, read := range map[string]func(string) (*Report, error){"Load": Load, "Regenerate": Regenerate} {
+	for name, read := range map[string]func(string) (*Report, error){"Load": Load, "Regenerate": Progress(nil).Regenerate} {
 		actual, err := read(outputDirectory)
 		if err != nil {
 			t.Fatal(err)
@@ -105,7 +105,7 @@ func TestStoredHistoryAndReportGiveTheSameReport(t *testing.T) {
 func TestGenerateKeepsAMalformedHistory(t *testing.T) {
 	h, outputDirectory := fixture.BuildExample(t, 0.2), t.TempDir()
 	h.Faults[0].Event = 9
-	if _, err := Generate(h, outputDirectory); err == nil || !strings.Contains(err.Error(), "malformed history") {
+	if _, err := Progress(nil).Generate(h, outputDirectory); err == nil || !strings.Contains(err.Error(), "malformed history") {
 		t.Errorf("error %v, expected a malformed history", err)
 	}
 	if _, err := os.Stat(filepath.Join(outputDirectory, historyDirectoryName, "run.json")); err != nil {

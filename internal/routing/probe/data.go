@@ -127,15 +127,6 @@ func (d *dataState) isStreaming(now mesh.Time) bool {
 	return d.showsSilence(now, probeIntervals[RateFast])
 }
 
-// RecordSaturation notes that the data of either direction of path has built a queue.
-func (p *Shard) RecordSaturation(now mesh.Time, path mesh.Path) {
-	for _, monitor := range p.FindPeer(path.Site).Monitors() {
-		if monitor.Path == path && monitor.data != nil {
-			monitor.data.saturationEndTime = now.Add(saturationLifetime)
-		}
-	}
-}
-
 // IsQueueing reports whether flows fill a link of the path, or data still arrives but has
 // just slowed down or surged. Requests that time out are then likelier queued than lost.
 func (m *Monitor) IsQueueing(now mesh.Time) bool {

@@ -12,9 +12,14 @@ func (m *Monitor) SaturationTime() mesh.Time {
 
 // RecordOverloadEnd calls estimator.Path.SetOverloadEnd for path, if it is monitored.
 func (p *Shard) RecordOverloadEnd(path mesh.Path, expiryTime mesh.Time) {
-	for _, monitor := range p.FindPeer(path.Site).Monitors() {
-		if monitor.Path == path {
-			monitor.samples.SetOverloadEnd(expiryTime)
-		}
+	if monitor := p.FindPeer(path.Site).findMonitor(path); monitor != nil {
+		monitor.samples.SetOverloadEnd(expiryTime)
+	}
+}
+
+// RecordSaturation notes that the data of either direction of path has built a queue.
+func (p *Shard) RecordSaturation(now mesh.Time, path mesh.Path) {
+	if monitor := p.FindPeer(path.Site).findMonitor(path); monitor != nil && monitor.data != nil {
+		monitor.data.saturationEndTime = now.Add(saturationLifetime)
 	}
 }

@@ -1,12 +1,12 @@
 // Package ratecontrol limits non-critical traffic, so that links without a priority queue behave as if they had one.
 //
-// The receiver of a path compares the one-way delay and the loss of its data packets with the path's baseline (baseline.go),
+// The receiver of a path compares the one-way delay and the loss of its data packets with the path's baseline (queue_meter.go),
 // and reports any excess to the sender (detector.go). The sender lowers the limit of each priority whose delay target the
 // report exceeds, and raises it otherwise (limit.go). A lower priority has a lower target, so it yields first, and small
 // classes are spared (spare.go). Paths that cross one risk group share their evidence in each direction (group.go).
 // No gateway knows a link's capacity or its other users, but one that sees the load fall lets the limits rise at once (headroom.go).
 //
-// The state here may be of any age, so path selection must not read it (P4).
+// The state here may be of any age, so path selection must not read it (P4). It only hears of recent events, through Options.
 // The package does no I/O and is not safe for concurrent use.
 package ratecontrol
 
@@ -163,54 +163,6 @@ func (c *Controller) RecordPathUse(now mesh.Time, path mesh.Path) {
 	state.lastFlowTime = now
 }
 
-// HandleProbe takes a message of wire.ProtocolProbe as a sample of the one-way delay of path.
-func (c *Controller) HandleProbe(arrivalTime mesh.Time, path mesh.Path, message []byte) {
-	sendTime, ok := wire.ReadProbeSendTime(message)
-	if !ok || c.dataPlane == nil {
-		return
-	}
-	floor := c.probeFloors.Get(path)
-	if floor == nil {
-		floor = &windowedMinimum{}
-		c.probeFloors.Set(path, floor)
-	}
-	floor.addSample(arrivalTime, transitTime(arrivalTime)-transitTime(sendTime)*transitTime(wire.TimestampResolution))
-}
-
-// HandleMessage processes a message of wire.ProtocolRate. It ignores a malformed one, and one about a path without flows.
-func (c *Controller) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
-	state := c.pathsByKey.Get(path)
-	if len(message) == 0 || state == nil || c.dataPlane == nil {
-		return
-	}
-	switch wire.MessageType(message[0]) {
-	case wire.MessageCongestionReport:
-		if report, err := wire.ParseCongestionReport(message); err == nil {
-			c.handleCongestionReport(now, state, report)
-		}
-	case wire.MessageHeadroomReport:
-		if report, err := wire.ParseHeadroomReport(message); err == nil {
-			state.headroom.reportedShare, state.headroom.reportTime = report.Share, now
-		}
-	}
-}
-
-func (c *Controller) handleCongestionReport(now mesh.Time, state *pathState, report wire.CongestionReport) {
-	c.congestionTime = now
-	switch report = c.dismissLineFault(now, state.path, report); {
-	case report.EndsLimits:
-		c.resetLimits(state)
-		state.limiter.verdictTime = now
-	case report.IsUnresponsive:
-		state.limiter.undoExperiment(now, report.ExperimentID)
-		state.limiter.verdictTime = now
-	default:
-		state.limiter.addReport(now, report)
-		state.overload.addReport(now, &report)
-		c.announceSaturation(now, state.path, report.QueueDelay > lowestDelayTarget)
-	}
-}
-
 func (c *Controller) announceSaturation(now mesh.Time, path mesh.Path, isSaturated bool) {
 	if isSaturated && c.options.OnSaturation != nil {
 		c.options.OnSaturation(now, path)
@@ -223,24 +175,6 @@ func (c *Controller) dismissLineFault(now mesh.Time, path mesh.Path, report wire
 		return wire.CongestionReport{ExperimentID: report.ExperimentID, IsUnresponsive: true}
 	}
 	return report
-}
-
-// HandlePeerRestart discards the baselines of the paths from site, whose clock may have changed.
-func (c *Controller) HandlePeerRestart(site mesh.SiteID) {
-	c.probeFloors.DeleteFunc(func(path mesh.Path, _ *windowedMinimum) bool { return path.Site == site })
-	for _, state := range c.pathsByKey.All() {
-		if state.path.Site == site {
-			state.detector = detector{}
-		}
-	}
-}
-
-// GetRateLimits returns the limits that the data plane has for path.
-func (c *Controller) GetRateLimits(path mesh.Path) mesh.RateLimits {
-	if state := c.pathsByKey.Get(path); state != nil {
-		return state.limiter.published
-	}
-	return mesh.RateLimits{}
 }
 
 // Tick measures, reports and adjusts the limits, if controlInterval has passed. It must be called at every tick.
@@ -276,34 +210,6 @@ func (c *Controller) Tick(now mesh.Time) {
 	}
 }
 
-// HandleDataSample reports the congestion of the inbound direction of path, and measures what the local site sends on it.
-func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh.DataSample) {
-	state := c.pathsByKey.Get(path)
-	if state == nil || !state.isListed || c.dataPlane == nil {
-		return
-	}
-	if c.meter != nil && state.load.HasNonCriticalFlows {
-		state.sent.addReading(sample.EndTime, c.meter.ReadSentBytes(path), state.limiter.getSignal(now))
-	}
-	period, isComplete := state.detector.addSample(sample)
-	if !isComplete {
-		return
-	}
-	state.headroom.arrivalRate, state.headroom.isArrivalCongested = (period.packetCount-period.lostCount)/period.duration.Seconds(), false
-	group := state.poolLoss(&period)
-	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors.Get(path), group); isDue && state.load.HasNonCriticalFlows {
-		state.headroom.isArrivalCongested = report.Loss > 0 || report.QueueDelay > lowestDelayTarget
-		state.overload.addReport(now, &report)
-		report.YieldRanks = c.rankClasses(&c.inboundLoads, state)
-		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
-		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)
-		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget || report.Loss > 0 && now < state.detector.episode.policerEndTime)
-	}
-	if state.detector.isCongested(now) || state.detector.mayBePoliced(now) || state.detector.queueDelay > onsetDelay {
-		c.congestionTime = now
-	}
-}
-
 // updateMembership adds the evidence of both directions to the path's groups. It returns false if the path needs no more ticks.
 func (c *Controller) updateMembership(now mesh.Time, state *pathState) bool {
 	if state.limiter.hasLimits() || state.limiter.hasOwnReports(now) || now.Sub(state.loadTime) >= loadRefreshInterval {
@@ -325,48 +231,8 @@ func (c *Controller) updateMembership(now mesh.Time, state *pathState) bool {
 	return state.isListed
 }
 
-// adjustLimits follows the path's own reports or, without any, the worst signal of its groups.
-func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, state *pathState) {
-	limiter := &state.limiter
-	if !state.load.HasNonCriticalFlows && !limiter.hasLimits() {
-		return
-	}
-	congestion := limiter.getSignal(now)
-	if !limiter.hasOwnReports(now) {
-		isUnresponsive := false
-		for _, group := range state.groups {
-			congestion = slices.MaxFunc([]signal{congestion, group.outboundSignal}, compareSignals)
-			isUnresponsive = isUnresponsive || group.isOutboundUnresponsive
-		}
-		limiter.followGroups(now, congestion, isUnresponsive)
-	}
-	if congestion == (signal{}) && !limiter.hasLimits() {
-		return
-	}
-	c.congestionTime = now
-	demand := state.getDemand()
-	c.announceSaturation(now, state.path, limiter.isThrottling(&demand) && limiter.yieldingShare.isLinkFull)
-	load := &demand
-	if len(state.groups) > 0 {
-		load = &state.groups[len(state.groups)-1].outboundLoad
-	}
-	if congestion == (signal{}) {
-		limiter.useHeadroom(elapsedTime, c.findOutboundHeadroom(now, state), &demand)
-	}
-	if limiter.adjustLimits(now, elapsedTime, congestion, &demand, load, c.rankClasses(&c.outboundLoads, state)) {
-		c.dataPlane.SetRateLimits(state.path, limiter.published)
-	}
-}
-
 func (c *Controller) rankClasses(loads *[mesh.MaxUplinks]classLoads, state *pathState) wire.YieldRanks {
 	return loads[state.path.Local].rankClasses(&state.load.Rates, hashSites(c.options.Site, state.path.Site), c.findHarmlessRate(state))
-}
-
-func (c *Controller) resetLimits(state *pathState) {
-	if state.limiter.hasLimits() {
-		c.dataPlane.SetRateLimits(state.path, mesh.RateLimits{})
-	}
-	state.limiter = limiter{}
 }
 
 // deleteUnusedState deletes the paths whose baseline has expired, and the groups without members.

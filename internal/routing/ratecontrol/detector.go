@@ -1,7 +1,6 @@
 package ratecontrol
 
 import (
-	"math"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -32,41 +31,18 @@ const (
 	// verdictCount copies of a verdict are sent, because the loss that it accepts may take one.
 	verdictCount = 3
 
-	// maxToleratedDelay covers the variation of a radio link. A longer delay that did not respond is a change of route.
-	maxToleratedDelay = 50 * time.Millisecond
-	// Delay and loss that did not respond are tolerated for a time that doubles between these bounds. Then the senders try again.
-	minToleranceDuration = time.Minute
-	maxToleranceDuration = 4 * time.Minute
-
-	// lossMemory and rateMemory are the time constants of the mean loss and the mean packet rate.
-	lossMemory = time.Second
+	// rateMemory is the time constant of the mean packet rate.
 	rateMemory = 3 * time.Second
-	// minLossMemoryCount packets extend lossMemory on a thin path. Light random loss would otherwise seem to come and go.
-	minLossMemoryCount = 500
-	// Loss has ended once the mean loss predicts maxAvoidedLossCount losses where there were none. That is chance once in 400 times.
-	maxAvoidedLossCount = 6
-	// deviationGain is the weight of one period in the mean deviation.
-	deviationGain = 0.2
 )
 
 // detector decides whether the inbound direction of a path is congested. The zero value has seen no packet.
 type detector struct {
 	periodCounter
-	baseline   windowedMinimum
-	floor      windowedMinimum // of period.standingTransit
-	smoothed   smoothedTransit
-	deviation  time.Duration // of one packet's delay
-	queueDelay time.Duration // a lower bound, in the latest period
-	noise      time.Duration // the change of queueDelay that jitter can explain
+	queueMeter
+	lossMeter
+	tolerance
 
-	packetRate               float64   // the mean, per second
-	loss                     lossCount // decayed by lossMemory
-	delayedTime              mesh.Time // the end of the latest period above onsetDelay
-	lossTime                 mesh.Time // the end of the latest period with loss
-	losslessPacketCount      float64   // since lossTime
-	delayedCount, lossyCount int       // the consecutive periods above onsetDelay, and with loss
-
-	standingDuration time.Duration // for which the queue has exceeded onsetDelay
+	packetRate       float64 // the mean, per second
 	loadSurgeEndTime mesh.Time
 	rise             delayRise
 	stalls           stallFilter
@@ -81,11 +57,6 @@ type detector struct {
 
 	// rejected is the path's own latest rejection, and inherited that of its risk groups if it applies.
 	rejected, inherited rejection
-
-	toleratedLoss     float64
-	toleratedDelay    time.Duration // does not begin an episode
-	toleranceEndTime  mesh.Time
-	toleranceDuration time.Duration
 }
 
 // rejection is the delay and the loss that did not respond to an experiment.
@@ -169,15 +140,6 @@ func (d *detector) adoptRejection(latest period, probeFloor *windowedMinimum) {
 	}
 }
 
-// resetBaselines takes the present delay as that of empty queues. probeFloor may be nil.
-func (d *detector) resetBaselines(probeFloor *windowedMinimum) {
-	d.baseline, d.floor = windowedMinimum{}, windowedMinimum{}
-	d.queueDelay, d.delayedCount, d.standingDuration = 0, 0, 0
-	if probeFloor != nil {
-		*probeFloor = windowedMinimum{}
-	}
-}
-
 func (d *detector) hasOnsetLoss() bool { return d.loss.getBound(-1) > d.toleratedLoss+onsetLoss }
 
 // hasExcessLoss reports whether a policer is exceeded. The excess must be significant: a line's background loss pauses
@@ -250,7 +212,7 @@ func (d *detector) takeVerdict() (verdict wire.CongestionReport, isDue bool) {
 // step or a spike of the delay cannot, unless the path's own packets may have caused it.
 func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isQueueOnset, isLossOnset bool) {
 	previousDelay, previousRate := d.queueDelay, d.packetRate
-	d.noise = d.updateQueueDelay(latest, probeFloor)
+	d.noise = d.updateQueueDelay(latest, probeFloor, d.toleratedDelay)
 	hasLoadSurged := latest.endTime < d.loadSurgeEndTime
 	hasSurged := d.updatePacketRate(latest) || hasLoadSurged
 	isStep := d.rise.addPeriod(latest, previousRate, d.spikes.previousDelay, d.queueDelay, d.noise)
@@ -261,80 +223,14 @@ func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isQueu
 	if isStep && !hasLoadSurged && !d.isCongested(latest.endTime) {
 		d.resetBaselines(probeFloor)
 	}
-	d.updateLoss(latest)
+	d.updateLoss(latest, d.toleratedLoss > 0)
+	d.updateTolerance(latest.endTime, &d.loss)
 	isGrowing := d.queueDelay > previousDelay+d.noise
 	hasLoss := d.hasOnsetLoss()
 	// The periods of a thin path are longer than a spike.
 	isFull := hasLoss && d.lossyCount > 1 && (d.delayedCount >= onsetPeriodCount || d.delayedCount > 1 && latest.duration > 2*controlInterval)
 	return isFull || d.delayedCount > 0 && hasSurged || d.delayedCount >= onsetPeriodCount && isGrowing,
 		d.lossyCount >= onsetPeriodCount && hasLoss
-}
-
-// updateQueueDelay returns the change of the queue delay that jitter can explain.
-func (d *detector) updateQueueDelay(latest period, probeFloor *windowedMinimum) (noise time.Duration) {
-	if latest.delayCount == 0 {
-		d.queueDelay, d.delayedCount = 0, 0
-		return 0
-	}
-	if d.baseline.isExpired(latest.endTime) {
-		d.deviation, d.smoothed = latest.deviation, smoothedTransit{}
-	}
-	d.deviation += scaleDuration(latest.deviation-d.deviation, deviationGain)
-	// The minimum of a few hundred means is about three standard errors below their expectation.
-	standardError := scaleDuration(d.deviation, 1/math.Sqrt(latest.delayCount))
-	d.baseline.addSample(latest.endTime, latest.meanTransit.add(3*standardError))
-	// The margin of one short period would hide a queue of that size on a thin path with much jitter.
-	d.smoothed.addSamples(latest.meanTransit, latest.delayCount)
-	d.baseline.addSample(latest.endTime, d.smoothed.mean.add(scaleDuration(d.deviation, 2/math.Sqrt(d.smoothed.count))))
-	excess := d.baseline.getExcess(latest.meanTransit)
-	if probeFloor.hasSamples(latest.endTime) {
-		excess = max(excess, probeFloor.getExcess(latest.meanTransit)-3*d.deviation)
-	}
-	d.queueDelay = max(excess-standardError/2, 0)
-	if latest.standingTransit != 0 {
-		d.queueDelay = min(d.queueDelay, d.updateStandingDelay(latest, probeFloor))
-	}
-	d.delayedCount++
-	d.standingDuration += latest.duration
-	if d.queueDelay <= onsetDelay+d.toleratedDelay {
-		d.standingDuration = 0
-	}
-	if d.queueDelay <= onsetDelay+d.toleratedDelay+standardError {
-		d.delayedCount = 0
-	} else {
-		d.delayedTime = latest.endTime
-	}
-	return time.Millisecond + 4*standardError
-}
-
-// updateStandingDelay returns the queue that all of the latest packets met. Stalls of a host or a link raise only the mean.
-func (d *detector) updateStandingDelay(latest period, probeFloor *windowedMinimum) time.Duration {
-	d.floor.addSample(latest.endTime, latest.standingTransit)
-	excess := d.floor.getExcess(latest.standingTransit)
-	if probeFloor.hasSamples(latest.endTime) {
-		excess = max(excess, probeFloor.getExcess(latest.standingTransit))
-	}
-	return excess
-}
-
-func (d *detector) updateLoss(latest period) {
-	retention := math.Exp(-min(latest.duration.Seconds()/lossMemory.Seconds(), latest.expectedCount/minLossMemoryCount))
-	d.loss = lossCount{d.loss.expectedCount * retention, d.loss.lostCount * retention}
-	d.loss.add(latest.lossCount)
-	if latest.lostCount > 0 {
-		d.lossyCount, d.losslessPacketCount, d.lossTime = d.lossyCount+1, 0, latest.endTime
-	} else {
-		d.lossyCount, d.losslessPacketCount = 0, d.losslessPacketCount+latest.expectedCount
-	}
-	if d.toleratedLoss == 0 && d.losslessPacketCount*d.loss.getBound(0) > maxAvoidedLossCount {
-		d.loss.expectedCount, d.loss.lostCount = min(d.loss.expectedCount, d.losslessPacketCount), 0
-	}
-	if d.loss.getBound(3) < d.toleratedLoss/2 {
-		d.toleratedLoss /= 2
-	}
-	if latest.endTime >= d.toleranceEndTime {
-		d.toleratedLoss, d.toleratedDelay = 0, 0
-	}
 }
 
 // updatePacketRate reports whether the rate of latest is a surge.
@@ -367,12 +263,4 @@ func (d *detector) finishExperiment(now mesh.Time, probeFloor *windowedMinimum) 
 		d.resetBaselines(probeFloor)
 	}
 	d.rejectExperiment(now, &finished, verdictCount)
-}
-
-func (d *detector) extendTolerance(now mesh.Time) {
-	if now.Sub(d.toleranceEndTime) > minToleranceDuration {
-		d.toleranceDuration = 0
-	}
-	d.toleranceDuration = min(max(2*d.toleranceDuration, minToleranceDuration), maxToleranceDuration)
-	d.toleranceEndTime = now.Add(d.toleranceDuration)
 }
