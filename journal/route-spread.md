@@ -26,6 +26,26 @@ For 100 changes a second at one site it reports 13.0 kbit/s there, against a tar
 The benchmark subtracts an earlier idle rate, and that rate drifts: with 300 gateways it was 6.4 kbit/s higher in the next 5 s, without any change, while the branch sent more to the dead replicas and the relays.
 The route messages themselves were 3,415 bytes in 12 updates and their acknowledgements, which is about 7.6 kbit/s with headers.
 
+## 3,000 gateways with 100,000 routes, at `24cfbbef`
+
+Simulated, with the five replicas dead, one run: 18 minutes and 44 GB. The benchmark now omits the packets to dead replicas, and meters all 2,890 branches that announce nothing.
+It had metered one, which gave anything from 7.5 to 13.0 kbit/s.
+
+| | Target | Measured |
+|---|--:|--:|
+| A withdrawal at a busy site, p99: at sites with flows, everywhere | 200, 1,000 ms | 50, 460 ms |
+| At a quiet site, p99: from a relay, from a branch, with every relay dead | 1,000 ms | 70, 100, 160 ms |
+| A steady table, at a branch | Nothing | 0 bytes |
+| 100 changes a second at one site: mean / p50 / p99 / highest branch over 6 s | 10 kbit/s | 7.8 / 7.8 / 13.3 / 18.7 |
+| The same from 100 sites | 100 kbit/s | 73 / 73 / 79 / 141 |
+| A split of 1,500 sites heals: p99, last | 3 s | 530, 560 ms |
+| Heap of a gateway | 30 MB | 7.3 MB |
+
+The 99th percentile is 6 kbit/s above the median at both loads, so it does not grow with the routes: it is other control traffic that differs between the idle period and the busy one.
+The highest branch has twice the median. A relay that misses a neighbor links to one random site at a time, for 2.5 s, and that site gets each change twice.
+Each branch is that site for 0.2% of the time. Drawing only relays would end it, but a branch is the only bridge between two relays that cannot reach each other.
+The same links are the 250 bytes a second that the whole mesh sends for a steady table while a relay is dead.
+
 ## Three of 600 further seeds
 
 | Seed | Cause | Change | Result on that seed, alone |
@@ -37,3 +57,5 @@ The route messages themselves were 3,415 bytes in 12 updates and their acknowled
 
 Trying the announcing sites from the first round was rejected by arithmetic: with all relays dead, 3,000 gateways would shake hands with one announcing branch at once.
 Four sites a round cover twelve within the limit of 15 s. A small part of a mesh with more announcing sites than that can still miss it.
+
+Seeds 3000123 and 3000210, which a later batch found on older commits, pass with these changes alone.

@@ -47,3 +47,10 @@ Three TCP connections and six UDP streams last throughout, and an edit follows e
 | Then a crash of the master (lost packets) | 190 | 150 |
 
 No connection was reset, in that run or in ten more of each order on a busy machine. Nothing had to be fixed.
+
+## The packages
+
+`dpkg` installed 0.3's own package under systemd 252, and then this one (`438a764c`), 0.3's and this one again, beside a call and a TCP connection.
+The call paused for 343, 302 and 322 ms, the connection survived, and no packet left in clear. That was one run, with a temporary test.
+
+All 347 commands and flags of 0.3's `pathmesh`, and all 180 of its lab, still exist. No line of its `.proto` files was removed, and no metric that its guide names.
