@@ -42,10 +42,13 @@ func TestAvailability(t *testing.T) {
 		return []string{"{at: 5s, for: 1s, action: kill, sites: {name: " + site + "}, disk: empty}"}
 	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.Availability }, map[string]promiseCase{
-		"placed within 3 s and 4 round trips":  {nil, placeAt(23.088), ""},
-		"placed 1 ms later":                    {nil, placeAt(23.089), undecided},
-		"second default path, 2.5 s later":     {nil, placeByDefaultOrder(25.588, fixture.ISPPath), ""},
-		"second default path, 1 ms more":       {nil, placeByDefaultOrder(25.589, fixture.ISPPath), undecided},
+		"placed within 3 s and 4 round trips": {nil, placeAt(23.088), ""},
+		"placed 1 ms later":                   {nil, placeAt(23.089), undecided},
+		"second default path, 2.5 s later":    {nil, placeByDefaultOrder(25.588, fixture.ISPPath), ""},
+		"second default path, 1 ms more":      {nil, placeByDefaultOrder(25.589, fixture.ISPPath), undecided},
+		"first default path, once it is repaired": {
+			[]string{"{at: 10s, for: 14s, action: fail, uplinks: {name: east-1, carrier: mpls}}"}, placeByDefaultOrder(25, fixture.MPLSPath), "",
+		},
 		"first default path, 1 ms late":        {nil, placeByDefaultOrder(23.089, fixture.MPLSPath), undecided},
 		"abandoned while it may wait for mpls": {[]string{failUplink}, abandon(0), ""},
 		"abandoned at a measured destination":  {[]string{failUplink}, abandon(90), "got no decision"},

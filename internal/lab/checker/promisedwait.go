@@ -90,21 +90,23 @@ func (c *checker) wasMeasured(flow *flowLog, instant time.Duration) bool {
 		})
 }
 
-// getDefaultOrderWaitTime returns how much longer P4 may have made a request wait, which got decision, or none if that is nil.
+// getDefaultOrderWaitTime returns how much longer P4 may have made a request wait while path delivered. decision is nil if it got none.
 // A flow that goes by the default order takes a path only once P3's check of each earlier tunnel has timed out.
 func (c *checker) getDefaultOrderWaitTime(flow *flowLog, wait history.Interval, path mesh.Path, decision *history.SiteFlowEvent) time.Duration {
-	if decision != nil {
-		if !decision.HasPath() || decision.Reason != mesh.ReasonDefaultPath {
-			return 0
-		}
-		path = decision.Path
-	} else if c.wasMeasured(flow, wait.Start) {
+	chosen := path
+	switch {
+	case decision != nil && decision.HasPath() && decision.Reason == mesh.ReasonDefaultPath:
+		chosen = decision.Path
+	case decision != nil, c.wasMeasured(flow, wait.Start):
 		return 0
 	}
 	for _, flowPolicy := range c.listAppliedPolicies(flow, wait) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
 			for tunnel := range c.listConfiguredTunnels(flow.Source, site) {
-				if c.isPermitted(flow.Source, tunnel, flowPolicy) && (path.IsRelayed() || c.isPreferred(flow.Source, tunnel, path, flowPolicy)) {
+				precedes := func(other mesh.Path) bool {
+					return other.IsRelayed() || c.isPreferred(flow.Source, tunnel, other, flowPolicy)
+				}
+				if c.isPermitted(flow.Source, tunnel, flowPolicy) && (precedes(path) || precedes(chosen)) {
 					return maxDeliveryRoundTrip
 				}
 			}
