@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ func (s *pathSearcher) handleLegReport(now mesh.Time, relay mesh.SiteID, report 
 }
 
 func (s *pathSearcher) recordLegs(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch) {
+	current.queryTime = cmp.Or(current.queryTime, current.lastRoundTime)
 	if len(report.Legs) > 0 {
 		current.legTime, current.reportTimes[relay] = now, now
 	}
