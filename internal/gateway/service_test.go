@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -83,23 +82,4 @@ func TestShortFailoverDelayAppliesToASiteThatOnlySends(t *testing.T) {
 	dropInbound := dropOneWay(false, 0)
 	f.Nodes[0].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{dropInbound, dropInbound, dropInbound}
 	f.waitUntil(2200*time.Millisecond, "the change of site", func() bool { return f.decisions[established].Path.Site == 2 })
-}
-
-// The source reaches the other relay only on a slow cellular uplink, so the site fails before that relay can be asked.
-func TestRelayedPathThatOutlastsTheTunnelsProlongsTheFailoverDelay(t *testing.T) {
-	t.Parallel()
-	for lag := 300 * time.Millisecond; lag <= 700*time.Millisecond; lag += 100 * time.Millisecond {
-		f, established := newServiceFixture(t)
-		f.source.Impairments[lte] = addDelay(120 * time.Millisecond)
-		f.RunFor(mesh.MaxMeasurementAge)
-		failUplinks(f.source, mpls, isp)
-		failUplinks(f.Nodes[0], isp, lte)
-		f.RunFor(lag)
-		failUplinks(f.Nodes[0], mpls, isp, lte)
-		f.RunFor(config.DefaultFailoverDelay - 10*time.Millisecond)
-		if site := f.decisions[established].Path.Site; site != 1 {
-			t.Errorf("the flow is at site %d before the failover delay, if the relayed path fails %v later; expected 1", site, lag)
-		}
-		f.waitUntil(2*time.Second, "the change of site", func() bool { return f.decisions[established].Path.Site == 2 })
-	}
 }

@@ -63,10 +63,8 @@ type Site struct {
 	ReturnTime        mesh.Time // when a path last came alive while no other was
 	LastRoundTripTime mesh.Time // on any path
 	LegTime           mesh.Time // when a relay last reported a leg to it
-	// QueryTime is when the search first asked a relay that has answered, or 0. A relayed path may have delivered until then.
-	QueryTime   mesh.Time
-	SilenceTime mesh.Time // replaces Outage.ReachableTime once flows have gone to DefaultPath; otherwise 0
-	DefaultPath mesh.Path // needed only during an outage; zero if the policy permits no tunnel
+	SilenceTime       mesh.Time // replaces Outage.ReachableTime once flows have gone to DefaultPath; otherwise 0
+	DefaultPath       mesh.Path // needed only during an outage; zero if the policy permits no tunnel
 }
 
 // Service describes the service of a Group.

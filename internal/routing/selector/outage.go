@@ -167,7 +167,7 @@ func (g *Group) awaitsRelayedAnswer(now mesh.Time) bool {
 // watchSite tests the permitted paths to the site of group. Each may have delivered until its first test, and
 // an untested relay until its report.
 func watchSite(now mesh.Time, group *Group, plan *Plan) {
-	untestedTime := max(group.Site.LegTime, group.Site.QueryTime)
+	untestedTime := group.Site.LegTime
 	for index := range group.Paths {
 		path := &group.Paths[index]
 		if !path.IsPermittedBy(group.Policy) || index > 0 && path.isFallback() && path.Liveness >= LivenessDown {

@@ -65,7 +65,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	if peer := s.prober.FindPeer(site); peer != nil {
 		described.Site = selector.Site{ReturnTime: peer.ReachableTime(), LastRoundTripTime: peer.LastRoundTripTime()}
 	}
-	s.searcher.describeReports(now, site, described.Policy, &described.Site)
+	described.Site.LegTime = s.searcher.findLegTime(now, site, described.Policy)
 	if now.Sub(described.Site.LastRoundTripTime) >= mesh.MaxMeasurementAge {
 		described.Site.DefaultPath, _ = s.findDefaultTunnel([]mesh.SiteID{site}, described.Policy)
 		described.Site.SilenceTime = s.silentSites[site]

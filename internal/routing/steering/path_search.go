@@ -74,7 +74,6 @@ type pathSearch struct {
 	failedRegions []config.RegionID
 	hasUsefulLeg  bool
 	legTime       mesh.Time                 // when a relay last reported any leg, or 0
-	queryTime     mesh.Time                 // of the round that the first report answered, or 0
 	tested        []prediction              // the relayed paths that it has tested
 	reportTimes   map[mesh.SiteID]mesh.Time // when each relay last reported a leg
 }
@@ -174,16 +173,16 @@ func (s *pathSearcher) isStillBlocked(now mesh.Time, current *pathSearch) bool {
 	return now.Sub(current.blockedTime) <= 4*s.prober.TickInterval()
 }
 
-// describeReports sets in described what the relays have reported of site, for the flows of flowPolicy.
-func (s *pathSearcher) describeReports(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, described *selector.Site) {
+// findLegTime returns selector.Site.LegTime for the flows of flowPolicy to site.
+func (s *pathSearcher) findLegTime(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy) mesh.Time {
 	current := s.searches[newSearchKey(site, flowPolicy)]
-	if current == nil {
-		return
+	switch {
+	case current == nil:
+		return 0
+	case current.legTime != 0 && len(current.failedRegions) == 0: // A relay that fell silent may have delivered until the next round.
+		return min(now, current.legTime.Add(maxBlockedRoundInterval))
 	}
-	described.LegTime, described.QueryTime = current.legTime, current.queryTime
-	if current.legTime != 0 && len(current.failedRegions) == 0 { // A relay that fell silent may have delivered until the next round.
-		described.LegTime = min(now, current.legTime.Add(maxBlockedRoundInterval))
-	}
+	return current.legTime
 }
 
 // restartSearch discards a search that began before changeTime, when the paths to site changed.

@@ -1,7 +1,6 @@
 package steering
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -44,7 +43,6 @@ func (s *pathSearcher) handleLegReport(now mesh.Time, relay mesh.SiteID, report 
 }
 
 func (s *pathSearcher) recordLegs(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, current *pathSearch) {
-	current.queryTime = cmp.Or(current.queryTime, current.lastRoundTime)
 	if len(report.Legs) > 0 {
 		current.legTime, current.reportTimes[relay] = now, now
 	}
