@@ -58,7 +58,11 @@ func (c *checker) mayHaveForgottenFlows(source mesh.SiteID, instant time.Duratio
 		return true
 	}
 	_, downtime := c.model.GetProcessState(source, startup.Start-1)
-	return c.hadRebooted(source, downtime.Start, startup.Start) || c.mayHaveForgottenFlows(source, downtime.Start-1)
+	lastRunTime := downtime.Start - 1
+	if state, period := c.model.GetProcessState(source, lastRunTime); state == history.ProcessPaused {
+		lastRunTime = period.Start - 1
+	}
+	return c.hadRebooted(source, downtime.Start, startup.Start) || c.mayHaveForgottenFlows(source, lastRunTime)
 }
 
 // findAnswerDeadline returns when site has answered a query that source began at queryTime, if it stays reachable.

@@ -218,6 +218,7 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 		return "{at: " + instant + ", for: 1s, action: kill, sites: {name: east-1}}"
 	}
 	const cutSiteLong = "{at: 12s, action: partition, side: {name: dc-west}}"
+	const pauseSourceLong = "{at: 5s, for: 25s, action: pause, sites: {name: east-1}}"
 	const pauseSource = "{at: 21s, for: 9s, action: pause, sites: {name: east-1}}"
 	const delaySite = "{at: 12s, action: degrade, uplinks: {name: dc-west}, delay: 600ms}"
 	const cutSiteLater = "{at: 23s, for: 30s, action: partition, side: {name: dc-west}}"
@@ -234,6 +235,7 @@ func TestReopenedFlowMayWaitTheFailoverDelayOnlyForItsSilentSite(t *testing.T) {
 		"4 s after the first boot":             {[]string{cutSite}, openNewFlow(15, 19), ""},
 		"4 s for a site that has answered":     {[]string{cutSite}, openSecondFlow, "got no decision"},
 		"4 s after a restart in doubt":         {[]string{restartAt("20s"), cutSiteLong}, openNewFlow(40, 44), ""},
+		"4 s after a restart in a pause":       {[]string{pauseSourceLong, restartAt("30s"), cutSiteLong}, openNewFlow(40, 44), ""},
 		"4 s after a later restart":            {[]string{restartAt("30s"), cutSiteLong}, openNewFlow(40, 44), "got no decision"},
 		"6 s for a silent site":                {[]string{rebootSource, cutSite}, reopenAt(26), "got no decision"},
 		"6 s for a live site":                  {[]string{rebootSource}, reopenAt(26), "got no decision"},
