@@ -141,3 +141,5 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 4000186 | P4 | After a pause, one batch of a tick marked a tunnel's monitor for removal. A flow activated the site before the last batch removed it, so nothing tested that tunnel | Fixed: the end of the tick decides |
 | 4000237 | `failover` | A site behind two NATs heard no relay. The signals of its dead uplink spent the budget for the one relay that returned, so its other NAT stayed closed | Fixed: those pings need no budget |
 | 4000261 | `availability` | The flow waited for its first default path, whose NATs opened during the check | P4 demands that. The check now allows it |
+| 4000317 | `availability` | A gateway was paused in its first 35 s and then restarted, so its tuples still waited for a silent site | Fixed in the checker |
+| 3000569 | `service_affinity` | A relayed path outlasted the tunnels by 0.43 s, unnoticed | Open: [bug 1020](bug-1020-brief-relayed-path.md) |

@@ -1,12 +1,17 @@
 package gateway_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // newServiceFixture returns a fixture with one flow to the service at site 1, which is nearer than site 2.
@@ -82,4 +87,57 @@ func TestShortFailoverDelayAppliesToASiteThatOnlySends(t *testing.T) {
 	dropInbound := dropOneWay(false, 0)
 	f.Nodes[0].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{dropInbound, dropInbound, dropInbound}
 	f.waitUntil(2200*time.Millisecond, "the change of site", func() bool { return f.decisions[established].Path.Site == 2 })
+}
+
+// checkFailoverDelayAfterRelayedPath returns an error if a flow leaves its site too early. failTunnels
+// leaves only a relayed path to that site, which fails a little later, perhaps before the search has found it.
+func checkFailoverDelayAfterRelayedPath(t *testing.T, relayCount int, failTunnels func(f *fixture, site *gatewaytest.Node)) error {
+	inventory := configtest.NewInventory(7)
+	for index := range relayCount {
+		inventory.Sites[index].Relay = true
+	}
+	for lag := 200 * time.Millisecond; lag <= 800*time.Millisecond; lag += 50 * time.Millisecond {
+		f := newFixtureWithInventory(t, inventory)
+		f.source.Impairments[isp] = addDelay(10 * time.Millisecond)
+		id := f.openSettledFlow(toService, "default")
+		site := f.Nodes[f.decisions[id].Path.Site-1]
+		failTunnels(f, site)
+		f.RunFor(lag)
+		failUplinks(site, mpls, isp, lte)
+		failureTime := f.Now
+		f.waitUntil(2*config.DefaultFailoverDelay, "the change of site", func() bool { return f.decisions[id].Path.Site != site.Site.ID })
+		if duration := f.Now.Sub(failureTime); duration < config.DefaultFailoverDelay {
+			return fmt.Errorf("the flow left its site %v after a relayed path of %v had failed, expected %v", duration, lag, config.DefaultFailoverDelay)
+		}
+	}
+	return nil
+}
+
+func TestFailureOfTheLocalUplinkDoesNotStartTheFailoverDelay(t *testing.T) {
+	t.Parallel()
+	err := checkFailoverDelayAfterRelayedPath(t, 2, func(f *fixture, site *gatewaytest.Node) {
+		failUplinks(f.source, mpls, isp)
+		failUplinks(site, isp, lte)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The only relay that still reaches the site is a home relay of neither end.
+func TestRelayedPathThatBrieflyOutlastsTheTunnelsIsExpectedToGoUnnoticed(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1020, checkFailoverDelayAfterRelayedPath(t, config.ReplicaCount, func(f *fixture, site *gatewaytest.Node) {
+		active := f.source.Config()
+		homeRelays := slices.Concat(active.HomeRelays(f.source.Site.ID), active.HomeRelays(site.Site.ID), []mesh.SiteID{site.Site.ID})
+		relay := active.Relays()[slices.IndexFunc(active.Relays(), func(id mesh.SiteID) bool { return !slices.Contains(homeRelays, id) })]
+		site.IsCutOffFrom = make(map[*gatewaytest.Node]bool)
+		for _, node := range f.Nodes {
+			site.IsCutOffFrom[node] = node.Site.ID != relay && node != f.source
+		}
+		delay := addDelay(100 * time.Millisecond)
+		f.Nodes[relay-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
+		f.RunFor(mesh.MaxMeasurementAge)
+		site.IsCutOffFrom[f.source] = true
+	}))
 }

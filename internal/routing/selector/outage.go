@@ -168,6 +168,9 @@ func (g *Group) awaitsRelayedAnswer(now mesh.Time) bool {
 // an untested relay until its report.
 func watchSite(now mesh.Time, group *Group, plan *Plan) {
 	untestedTime := group.Site.LegTime
+	if group.IsLocalUplinkSilent { // That explains the missing answers, and the search must first reach the relays on another uplink.
+		untestedTime = now
+	}
 	for index := range group.Paths {
 		path := &group.Paths[index]
 		if !path.IsPermittedBy(group.Policy) || index > 0 && path.isFallback() && path.Liveness >= LivenessDown {
