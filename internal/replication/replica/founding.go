@@ -27,7 +27,9 @@ func (r *Replica) FoundGroup(now mesh.Time) (hasGroup bool, err error) {
 	case !r.versions.HasLostData():
 		return false, errors.New("this replica has accepted its local version: use another replica, or `pathmesh replica restore`")
 	}
-	r.options.Logger.Warn("an operator declared that the mesh is new")
+	if !r.mayFoundGroup {
+		r.options.Logger.Warn("an operator declared that the mesh is new")
+	}
 	r.mayFoundGroup = true
 	return false, nil
 }
