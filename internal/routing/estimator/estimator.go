@@ -114,7 +114,7 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 	}
 	var hostDelayMs float64
 	if e.hasManyPeers {
-		hostDelayMs = e.hostDelay.update(e.uplinks[:])
+		hostDelayMs = e.hostDelay.update(now, e.uplinks[:])
 	}
 	e.hasFaults, e.hasLoss, e.siteLoss, e.trunkLoss, e.maxLossPercent = false, false, 0, 0, 0
 	for index := range e.uplinks {
