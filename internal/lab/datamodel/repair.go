@@ -20,6 +20,10 @@ const (
 	retainedShare = 0.6
 	// repairLoadResolution is the relative change of a path's repair load that is passed to the link model.
 	repairLoadResolution = 0.1
+	// With Options.DrawsOncePerStep, about maxSampledFlowCount flows stand for those of their path,
+	// and the paths take turns so that each adaptRepairLoads updates about maxAdaptedPathCount.
+	maxSampledFlowCount = 8
+	maxAdaptedPathCount = 1000
 )
 
 // repairState is the part of a Plane that repairs loss.
@@ -27,6 +31,7 @@ type repairState struct {
 	repairedStreams  []*stream  // a superset of the default classes with a plan or a load
 	repairedRate     units.Rate // of the flows whose packets are retained
 	repairChangeTime time.Duration
+	adaptationCount  int // of the calls of adaptRepairLoads
 }
 
 // pathRepair is the repair of the packets that the site sends on one path.
@@ -110,13 +115,23 @@ func (p *Plane) endRepairs(now time.Duration) {
 
 // adaptRepairLoads lets the load of retransmissions follow the true loss of their paths.
 func (p *Plane) adaptRepairLoads() {
+	p.adaptationCount++
+	index, stride := p.adaptationCount, p.selectStride(len(p.repairedStreams), maxAdaptedPathCount)
 	p.repairedStreams = slices.DeleteFunc(p.repairedStreams, func(s *stream) bool {
-		if len(s.outbound.flowIDs) > 0 || s.outbound.repair.load != 0 {
+		if index++; index%stride == 0 && (len(s.outbound.flowIDs) > 0 || s.outbound.repair.load != 0) {
 			p.updateRepairLoad(s)
 		}
 		s.outbound.repair.isListed = s.outbound.repair.plan != nil
 		return !s.outbound.repair.isListed
 	})
+}
+
+// selectStride returns the distance between the samples of count items: 1, unless Options.DrawsOncePerStep limits them to maxCount.
+func (p *Plane) selectStride(count, maxCount int) int {
+	if !p.options.DrawsOncePerStep {
+		return 1
+	}
+	return max((count+maxCount-1)/maxCount, 1)
 }
 
 // updateRepairLoad passes the rate of the repair on s to the link model. As in the forwarder, no rate limit applies to it.
@@ -129,9 +144,10 @@ func (p *Plane) updateRepairLoad(s *stream) {
 			Bursts: network.MeasureBursts(site, s.path), ReverseBursts: network.MeasureBursts(s.path.Site, s.path.Reverse(site)),
 			LatencyLimit: scenario.Forever,
 		}
-		for _, id := range s.outbound.flowIDs {
-			if flow := p.flows[id]; !flow.repair.method.IsZero() && !flow.isPaused {
-				rate := float64(flow.Pattern.GetBurstRate(flow.Rate))
+		ids := s.outbound.flowIDs
+		for index, stride := 0, p.selectStride(len(ids), maxSampledFlowCount); index < len(ids); index += stride {
+			if flow := p.flows[ids[index]]; !flow.repair.method.IsZero() && !flow.isPaused {
+				rate := float64(flow.Pattern.GetBurstRate(flow.Rate)) * float64(min(stride, len(ids)-index))
 				if flow.Elastic {
 					rate *= network.GetElasticShare(site, s.path)
 				}
