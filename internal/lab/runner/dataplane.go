@@ -17,7 +17,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -56,7 +55,7 @@ func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 	d.isInterrupted = make([]atomic.Bool, len(c.scenario.Topology.Sites)+1)
 	for id, site := range c.sites {
 		site.dataPlane = datamodel.NewPlane(datamodel.Options{
-			Site: id, Environment: d.environment, StepInterval: dataStepInterval, StreamsPerWorker: streamsPerDataWorker,
+			Site: id, Environment: d.environment, StepInterval: dataStepInterval, StreamsPerWorker: streamsPerDataWorker, BatchesSchedules: true,
 			DrawsOncePerStep: len(c.scenario.Topology.Sites) >= minCoarseHubSiteCount && site.spec.Named,
 			Random:           c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
 			OnLimitChange: func(change shaping.LimitChange) { c.links.addLimitChange(change) },
@@ -138,65 +137,6 @@ func (d *modelledDataPlane) handleScheduleFrame(payload []byte) error {
 	return err
 }
 
-// sendPaddingLocked executes a gateway's request. It ignores a path to a site that an operator added.
-func (d *modelledDataPlane) sendPaddingLocked(s *site, request *pathmeshv1.PaddingRequest) {
-	d.updatePlane(s, func(plane *datamodel.Plane) {
-		if c, path := d.cluster, decodePath(request.Path); hasPath(c.scenario.Topology, s.spec.ID, path) {
-			c.links.addLoad(loadUpdate{controlBytes: plane.SendPadding(c.Now(), path, int(request.PacketCount))})
-		}
-	})
-}
-
-// setRateLimitsLocked obeys a gateway's limits. It ignores a path to a site that an operator added.
-func (d *modelledDataPlane) setRateLimitsLocked(s *site, message *pathmeshv1.PathRateLimits) {
-	d.updatePlane(s, func(plane *datamodel.Plane) {
-		var limits mesh.RateLimits
-		for priority := range limits {
-			limits[priority] = units.Rate(client.GetRateLimit(message, priority))
-		}
-		if c, path := d.cluster, decodePath(message.Path); hasPath(c.scenario.Topology, s.spec.ID, path) {
-			plane.SetRateLimits(c.Now(), path, limits)
-		}
-	})
-}
-
-// setStandbysLocked obeys a gateway's standbys. It ignores a path to a site that an operator added.
-func (d *modelledDataPlane) setStandbysLocked(s *site, message *pathmeshv1.PathStandbys) {
-	d.updatePlane(s, func(plane *datamodel.Plane) {
-		c, path := d.cluster, decodePath(message.Path)
-		var standbys []mesh.Standby
-		for _, standby := range message.Standbys {
-			if tunnel := decodePath(standby.Path); hasPath(c.scenario.Topology, s.spec.ID, tunnel) {
-				standbys = append(standbys, mesh.Standby{Path: tunnel, Policies: standby.PolicyIds, ResendTime: mesh.Time(standby.ResendBoottimeNs)})
-			}
-		}
-		if hasPath(c.scenario.Topology, s.spec.ID, path) {
-			c.links.addLoad(loadUpdate{controlBytes: plane.SetStandbys(c.Now(), clock.Read(), path, standbys)})
-		}
-	})
-}
-
-// setRepairPlanLocked obeys a gateway's repair. It ignores a path to a site that an operator added.
-func (d *modelledDataPlane) setRepairPlanLocked(s *site, message *pathmeshv1.PathRepair) {
-	d.updatePlane(s, func(plane *datamodel.Plane) {
-		var plan *mesh.RepairPlan
-		if len(message.Methods) > 0 {
-			plan = &mesh.RepairPlan{RoundTrip: time.Duration(message.RoundTripNs), Methods: map[uint32]mesh.RepairMethod{}}
-		}
-		for _, method := range message.Methods {
-			for _, policyID := range method.PolicyIds {
-				plan.Methods[policyID] = mesh.RepairMethod{
-					MaxDelay: time.Duration(method.MaxDelayNs), MaxWait: time.Duration(method.MaxWaitNs),
-					ParityGroupSize: uint8(method.ParityGroupSize), CopyCount: uint8(method.CopyCount), KeepsOrder: method.KeepsOrder,
-				}
-			}
-		}
-		if path := decodePath(message.Path); hasPath(d.cluster.scenario.Topology, s.spec.ID, path) {
-			plane.SetRepairPlan(d.cluster.Now(), path, plan)
-		}
-	})
-}
-
 // start begins the steps, which continue until the cluster stops. The run time must have its origin.
 func (d *modelledDataPlane) start() {
 	if d == nil {
@@ -223,11 +163,13 @@ func (d *modelledDataPlane) runSteps(sites []*site) error {
 		stepIndex := max(dueIndex, int(c.Now()/dataStepInterval))
 		stepTime := time.Duration(stepIndex) * dataStepInterval
 		d.updateEnvironment(d.applyLinkStates)
+		var backlog time.Duration
 		for _, site := range sites {
 			// The sites take turns to report, so that their gateways do not all wake together.
 			d.stepPlane(site, stepTime, (stepIndex+int(site.spec.ID))%stepsPerReport <= stepIndex-dueIndex)
+			backlog = max(backlog, site.planeAccess.measureBacklog())
 		}
-		lag := c.Now() - dueTime
+		lag := max(c.Now()-dueTime, backlog)
 		previousMax := c.observeLag(dataStepLag, lag)
 		if lag/maxLag > previousMax/maxLag {
 			c.options.Logf("%s a step of the data plane ended %v late", FormatRunTime(c.Now()), lag.Round(time.Millisecond))
@@ -243,7 +185,7 @@ func (d *modelledDataPlane) stepPlane(s *site, stepTime time.Duration, isReportD
 		session = s.getReportingSession()
 	}
 	var readings []pathReading
-	d.usePlane(s, func(plane *datamodel.Plane) {
+	d.usePlaneWithin(s, maxCatchUpDuration, func(plane *datamodel.Plane) {
 		if plane.Step(stepTime); session == nil {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
@@ -40,7 +41,26 @@ func TestUpdatesDoNotWaitForAStepAndKeepTheirOrder(t *testing.T) {
 		order = append(order, 1)
 	})
 	dataPlane.updatePlane(s, func(*datamodel.Plane) { order = append(order, 3) })
+	dataPlane.usePlane(s, func(*datamodel.Plane) {})
 	if !slices.Equal(order, []int{1, 2, 3}) {
 		t.Errorf("calls in the order %v, expected 1, 2, 3", order)
 	}
+}
+
+// The updates of a hub's failover once kept its counters unreported for six seconds.
+func TestStepDoesNotWaitForABacklogOfUpdates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseCount, updateDuration = 100, 100 * time.Microsecond
+		s := &site{}
+		dataPlane := newModelledDataPlane(&Cluster{scenario: underlaytest.NewScenario(t, 1), sites: map[mesh.SiteID]*site{underlaytest.West: s}})
+		updates := slices.Repeat([]planeUpdate{func(*datamodel.Plane) { time.Sleep(updateDuration) }}, 100)
+		for range responseCount {
+			dataPlane.updatePlane(s, updates...)
+		}
+		startTime := time.Now()
+		dataPlane.stepPlane(s, 0, false)
+		if duration, backlog := time.Since(startTime), s.planeAccess.measureBacklog(); duration != maxCatchUpDuration || backlog != duration {
+			t.Errorf("the step took %v and left a backlog of %v, expected %v for both", duration, backlog, maxCatchUpDuration)
+		}
+	})
 }

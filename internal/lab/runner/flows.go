@@ -82,6 +82,7 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 	if len(response.Events) > 0 && site.state == history.ProcessRunning {
 		s.observeNotificationLagLocked(mesh.Time(response.Events[0].BoottimeNs))
 	}
+	updates := make([]planeUpdate, 0, len(response.Events))
 	for _, event := range response.Events {
 		if s.firstEventTime == 0 {
 			s.firstEventTime = event.BoottimeNs
@@ -89,22 +90,15 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 		if repeatsDecision(event, s.firstEventTime) {
 			continue
 		}
-		if err := site.handleFlowEventLocked(event); err != nil {
+		update, err := site.handleFlowEventLocked(event)
+		if err != nil {
 			return err
 		}
+		if update != nil {
+			updates = append(updates, update)
+		}
 	}
-	for _, request := range response.Padding {
-		c.dataModel.sendPaddingLocked(site, request)
-	}
-	for _, limits := range response.RateLimits {
-		c.dataModel.setRateLimitsLocked(site, limits)
-	}
-	for _, standbys := range response.Standbys {
-		c.dataModel.setStandbysLocked(site, standbys)
-	}
-	for _, repair := range response.Repairs {
-		c.dataModel.setRepairPlanLocked(site, repair)
-	}
+	c.dataModel.updatePlane(site, site.appendPathRequests(updates, response)...)
 	for _, failure := range response.Errors {
 		if failure.RequestId == countersRequestID {
 			return fmt.Errorf("report the data plane's counters (an older gateway needs --data-plane none): %s", failure.Message)
@@ -126,16 +120,17 @@ func repeatsDecision(event *pathmeshv1.FlowEvent, firstEventTime int64) bool {
 		event.Flow.GetDecision().GetBoottimeNs() >= firstEventTime
 }
 
-// handleFlowEventLocked ignores the flows of other clients.
-func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
-	id, isLabFlow := s.decodeFlowID(event)
+// handleFlowEventLocked records event, and returns the change of the site's plane. That is nil for the flow of another client.
+func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) (planeUpdate, error) {
+	tuple := decodeEndpoints(event.GetFlow().GetTuple())
+	id, isLabFlow := s.decodeFlowID(tuple, event)
 	if !isLabFlow {
-		return nil
+		return nil, nil
 	}
 	record := history.FlowEvent{Time: s.cluster.Now(), FlowID: id, Kind: flowEventKinds[event.Kind]}
 	if decision := event.Flow.GetDecision(); record.Kind != history.FlowRemoved {
 		if err := record.Reason.UnmarshalText([]byte(decision.GetReason())); err != nil {
-			return err
+			return nil, err
 		}
 		record.Path, record.Version, record.Provisional = decodePath(decision.Path), decision.Version, decision.Provisional
 		record.Second = mesh.SecondPath{Path: decodePath(decision.SecondPath), IsPaused: decision.SecondPathPaused}
@@ -155,23 +150,20 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 			onFlowMove(record.Time, s.spec, event)
 		}
 	}
-	s.cluster.dataModel.updatePlane(s, func(plane *datamodel.Plane) {
-		plane.HandleFlowEvent(record, datamodel.Traffic{
-			Rate: units.Rate(event.Flow.RateBps), Elastic: event.Flow.Tuple.Protocol == player.ElasticProtocol.String(),
-			Policy: policy.ID(event.Flow.PolicyId), Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),
-			Pattern: s.cluster.scenario.GetPattern(player.DecodePattern(decodeEndpoints(event.Flow.Tuple))),
-		})
-	})
+	sent := datamodel.Traffic{
+		Rate: units.Rate(event.Flow.RateBps), Elastic: event.Flow.Tuple.Protocol == player.ElasticProtocol.String(),
+		Policy: policy.ID(event.Flow.PolicyId), Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),
+		Pattern: s.cluster.scenario.GetPattern(player.DecodePattern(tuple)),
+	}
 	deadline := s.player.NextDeadline()
 	s.player.HandleFlowEvent(record, event.Flow.Id)
 	if id.Source == s.spec.ID && s.player.NextDeadline() < deadline {
 		wakeup.Send(s.deadlineChanged)
 	}
-	return nil
+	return func(plane *datamodel.Plane) { plane.HandleFlowEvent(record, sent) }, nil
 }
 
-func (s *site) decodeFlowID(event *pathmeshv1.FlowEvent) (history.FlowID, bool) {
-	tuple := decodeEndpoints(event.GetFlow().GetTuple())
+func (s *site) decodeFlowID(tuple policy.FiveTuple, event *pathmeshv1.FlowEvent) (history.FlowID, bool) {
 	if !tuple.Source.IsValid() || !tuple.Destination.IsValid() {
 		return history.FlowID{}, false
 	}

@@ -34,7 +34,7 @@ func (c *Cluster) runSampler() error {
 	return c.sampleEverySecond(func(sampleTime time.Duration) error {
 		for id, site := range c.sites {
 			sample := history.TrafficSample{Time: sampleTime, UplinkBytes: c.network.ReadUplinkBytes(id)}
-			c.dataModel.usePlane(site, func(plane *datamodel.Plane) { plane.AddPaddingBytes(&sample) })
+			c.dataModel.usePlaneWithin(site, 0, func(plane *datamodel.Plane) { plane.AddPaddingBytes(&sample) })
 			site.recorder.RecordTraffic(sample)
 		}
 		if c.scenario.HasEdits() {
