@@ -15,7 +15,7 @@ func (s *Shard) handleDataSample(now mesh.Time, path mesh.Path, sample mesh.Data
 	s.rates.HandleDataSample(now, path, sample)
 	s.repairs.HandleDataSample(now, path, &sample)
 	if s.issuesGrants {
-		s.queues.AddSample(now, path, &sample)
+		s.queues.AddSample(path, &sample)
 	}
 }
 

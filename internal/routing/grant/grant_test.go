@@ -42,6 +42,19 @@ func TestFailoverDividesLoadBetweenASmallAndALargeTrunk(t *testing.T) {
 	}
 }
 
+// A hub's data plane is busiest just after a failure. Without its counters the queues seemed to be empty, however much load arrived.
+func TestLateCountersDoNotOverloadATrunk(t *testing.T) {
+	for _, readInterval := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 450 * time.Millisecond} {
+		n := newNetwork(t, 4, computeSteepDelay, [2]units.Rate{45 * units.Mbit, 170 * units.Mbit})
+		n.readInterval = readInterval
+		durations := n.failUplink()
+		if peak := max(n.trunks[1].peakUtilization, n.trunks[2].peakUtilization); peak > 1 || durations[business] > 2*time.Second {
+			t.Errorf("counters every %v: peak utilization %.2f and moves after %v, expected at most 1, and 2s for priority %d",
+				readInterval, peak, durations, business)
+		}
+	}
+}
+
 func TestExcessDemandIsRefusedLowestPriorityFirst(t *testing.T) {
 	n := newNetwork(t, 4, computeSteepDelay, [2]units.Rate{55 * units.Mbit, 55 * units.Mbit})
 	durations := n.failUplink()
@@ -139,7 +152,8 @@ func TestQueueOfAMinorityOfPathsIsNotTheUplinks(t *testing.T) {
 				if tick >= 55 && index < delayedCount {
 					transit = 49 * time.Millisecond
 				}
-				meter.AddSample(now, mesh.Path{Site: firstBranchSite + mesh.SiteID(index)}, &mesh.DataSample{DelayCount: 1, Transit: transit})
+				sample := mesh.DataSample{StartTime: now.Add(-tickInterval), EndTime: now, DelayCount: 1, Transit: transit}
+				meter.AddSample(mesh.Path{Site: firstBranchSite + mesh.SiteID(index)}, &sample)
 			}
 			queue = meter.Measure(now)[0]
 		}

@@ -38,6 +38,12 @@ func (h history) findSample(startTime mesh.Time) loadSample {
 	return h[min(h.findIndex(startTime), len(h)-1)]
 }
 
+// findMeasuredRate returns the load that queue reflects at now. Allowing for all of its age slowed
+// failovers by more than the overloads that it prevented (journal/late-counters.md).
+func (h history) findMeasuredRate(now mesh.Time, queue *Queue) units.Rate {
+	return h.findSample(now.Add(-measurementLag - queue.Age/2)).rate
+}
+
 func (h history) findMinRate() units.Rate {
 	return slices.MinFunc(h, func(a, b loadSample) int { return cmp.Compare(a.rate, b.rate) }).rate
 }

@@ -76,6 +76,10 @@ type network struct {
 	meters   []*grant.QueueMeter
 	branches []*branch
 
+	// readInterval is that of the data plane's counters, or 0 for every tick.
+	readInterval time.Duration
+	readTime     mesh.Time
+
 	hasFailed, dropsGrants bool
 	requests, grants       []sentMessage
 	requestCount           int
@@ -147,17 +151,26 @@ func (n *network) measureTrunks() {
 		t.backlogMs = min(max(t.backlogMs+(utilization-1)*units.ToMilliseconds(tickInterval), 0), 100)
 		t.peakUtilization, delays[index] = max(t.peakUtilization, utilization), t.backlogMs+n.model(min(utilization, 1))
 	}
-	for _, b := range n.branches {
-		for uplink := range mesh.UplinkIndex(len(n.trunks)) {
-			if slices.ContainsFunc(b.flows, func(f testFlow) bool { return f.uplink == uplink }) && (uplink != failedUplink || !n.hasFailed) {
-				transit := b.clockOffset + time.Duration((delays[uplink]+n.random.NormFloat64()/2)*float64(time.Millisecond))
-				n.meters[int(b.site)%len(n.meters)].AddSample(n.now, mesh.Path{Site: b.site, Local: uplink}, &mesh.DataSample{DelayCount: 4, Transit: transit})
-			}
-		}
+	if n.now.Sub(n.readTime) >= n.readInterval {
+		n.readCounters(&delays)
 	}
 	for index, issuer := range n.issuers {
 		issuer.Tick(n.now, new(n.meters[index].Measure(n.now)))
 	}
+}
+
+// readCounters passes a sample of each path to the hub's meters. delays holds the queue delay of each trunk in ms.
+func (n *network) readCounters(delays *[3]float64) {
+	for _, b := range n.branches {
+		for uplink := range mesh.UplinkIndex(len(n.trunks)) {
+			if slices.ContainsFunc(b.flows, func(f testFlow) bool { return f.uplink == uplink }) && (uplink != failedUplink || !n.hasFailed) {
+				transit := b.clockOffset + time.Duration((delays[uplink]+n.random.NormFloat64()/2)*float64(time.Millisecond))
+				sample := mesh.DataSample{StartTime: n.readTime, EndTime: n.now, DelayCount: 4, Transit: transit}
+				n.meters[int(b.site)%len(n.meters)].AddSample(mesh.Path{Site: b.site, Local: uplink}, &sample)
+			}
+		}
+	}
+	n.readTime = n.now
 }
 
 // moveFlows does what the steering does for the flows on a failed uplink, but has no deadline.

@@ -20,6 +20,8 @@ const (
 	minSampleCount, maxSampleCount = 5, 256
 	// sampleDuration is the longest interval at which the counters of a path are read.
 	sampleDuration = 100 * time.Millisecond
+	// maxReadingAge is for how long the latest reading of a late data plane stands for the queue.
+	maxReadingAge = 600 * time.Millisecond
 )
 
 // Queue describes the queue that the paths of one local uplink share. The zero value is unknown.
@@ -30,6 +32,8 @@ type Queue struct {
 	DelayMs     float64
 	SampleCount int
 	OldestTime  mesh.Time
+	// Age is by how much the delays are older than those of a data plane that is read directly. One that reports its counters may be late.
+	Age time.Duration
 }
 
 // QueueMeter measures the shared queues from the one-way delay of the data packets that arrive in one shard.
@@ -41,6 +45,9 @@ type QueueMeter struct {
 	uplinks [mesh.MaxUplinks]uplinkDelay
 	epoch   mesh.Time // the start of the current one
 	scratch []float64
+	// readTime is that of the latest reading, and the meter's clock. readingLag is half of the time by which that reading was overdue.
+	readTime   mesh.Time
+	readingLag time.Duration
 }
 
 // pathDelay holds a path's transit time less the shared delay.
@@ -73,7 +80,10 @@ type delaySample struct {
 func NewQueueMeter() *QueueMeter { return &QueueMeter{} }
 
 // AddSample takes the data packets that have arrived on path.
-func (m *QueueMeter) AddSample(now mesh.Time, path mesh.Path, sample *mesh.DataSample) {
+func (m *QueueMeter) AddSample(path mesh.Path, sample *mesh.DataSample) {
+	if sample.EndTime > m.readTime {
+		m.readTime, m.readingLag = sample.EndTime, min(max(sample.EndTime.Sub(sample.StartTime)-sampleDuration, 0), maxReadingAge)/2
+	}
 	if sample.DelayCount == 0 || path.IsRelayed() {
 		return
 	}
@@ -84,18 +94,22 @@ func (m *QueueMeter) AddSample(now mesh.Time, path mesh.Path, sample *mesh.DataS
 	}
 	// Transit times wrap at 2^32 µs.
 	delay := time.Duration(int32((sample.Transit-state.origin)/time.Microsecond)) * time.Microsecond
-	uplink.samples = append(uplink.samples, delaySample{time: now, path: state, delayMs: units.ToMilliseconds(delay), isNew: true})
+	uplink.samples = append(uplink.samples, delaySample{time: sample.EndTime, path: state, delayMs: units.ToMilliseconds(delay), isNew: true})
 }
 
 // Measure must be called at every tick, after the samples.
 func (m *QueueMeter) Measure(now mesh.Time) (queues [mesh.MaxUplinks]Queue) {
-	if age := now.Sub(m.epoch); age >= 2*epochDuration {
-		*m = QueueMeter{epoch: now}
+	if now.Sub(m.readTime) > maxReadingAge {
+		m.readTime, m.readingLag = now, 0
+	}
+	if age := m.readTime.Sub(m.epoch); age >= 2*epochDuration {
+		*m = QueueMeter{epoch: m.readTime, readTime: m.readTime}
 	} else if age >= epochDuration {
 		m.startEpoch()
 	}
 	for index := range m.uplinks {
-		queues[index] = m.measureUplink(now, &m.uplinks[index])
+		queues[index] = m.measureUplink(m.readTime, &m.uplinks[index])
+		queues[index].Age = now.Sub(m.readTime) + m.readingLag
 	}
 	return queues
 }

@@ -107,10 +107,10 @@ func (r *Ramp) updateStatesLocked(now mesh.Time) {
 	r.isCurrent, r.oldestTime = true, r.ledgers[0].history[0].time.Add(-maxReferenceAge)
 	for uplink := range r.states {
 		state, samples := &r.states[uplink], r.ledgers[uplink].history
-		// A group that moves to its standby counts twice for a tick.
-		state.measuredRate = min(samples.findSample(now.Add(-measurementLag)).rate, samples.findSample(now).rate)
-		state.increase, state.slope = state.measuredRate-samples.findMinRate(), samples.estimateSlope()
 		pooled := r.poolQueuesLocked(now, uplink)
+		// A group that moves to its standby counts twice for a tick.
+		state.measuredRate = min(samples.findMeasuredRate(now, &pooled), samples.findSample(now).rate)
+		state.increase, state.slope = state.measuredRate-samples.findMinRate(), samples.estimateSlope()
 		state.queueMs, r.oldestTime = pooled.GrowthMs, min(r.oldestTime, pooled.OldestTime)
 	}
 }
@@ -121,6 +121,7 @@ func (r *Ramp) poolQueuesLocked(now mesh.Time, uplink int) Queue {
 	for index := range r.shards {
 		queue := &r.shards[index].queues[uplink]
 		pooled.DelayMs += queue.DelayMs / float64(len(r.shards))
+		pooled.Age += queue.Age / time.Duration(len(r.shards))
 		if now.Sub(r.shards[index].time) < inputLifetime && queue.SampleCount > 0 {
 			pooled.GrowthMs += queue.GrowthMs * float64(queue.SampleCount)
 			pooled.SampleCount, pooled.OldestTime = pooled.SampleCount+queue.SampleCount, min(pooled.OldestTime, queue.OldestTime)

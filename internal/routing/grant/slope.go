@@ -49,6 +49,6 @@ func (h history) estimateSlope() slope {
 // getChanges returns the change of the delay in the span before end, and that of the load which caused it.
 func (h history) getChanges(end loadSample, span time.Duration) (rateChange, delayChangeMs float64) {
 	start := h.findSample(end.time.Add(-span))
-	rateChange = float64(h.findSample(end.time.Add(-measurementLag)).rate - h.findSample(start.time.Add(-measurementLag)).rate)
+	rateChange = float64(h.findMeasuredRate(end.time, &end.queue) - h.findMeasuredRate(start.time, &start.queue))
 	return rateChange, end.queue.DelayMs - start.queue.DelayMs
 }
