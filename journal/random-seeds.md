@@ -143,3 +143,4 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 4000261 | `availability` | The flow waited for its first default path, whose NATs opened during the check | P4 demands that. The check now allows it |
 | 4000317 | `availability` | A gateway was paused in its first 35 s and then restarted, so its tuples still waited for a silent site | Fixed in the checker |
 | 3000569 | `service_affinity` | A relayed path outlasted the tunnels by 0.43 s, unnoticed | Open: [bug 1020](bug-1020-brief-relayed-path.md) |
+| 4000368 | P5 | The network held two notices of standbys for 14 s, and the receiver had forgotten the newer ones after 10 s | Fixed: it remembers them for a dwell time |

@@ -74,7 +74,11 @@ func TestOldOrMalformedNoticeStartsNoCopies(t *testing.T) {
 	if deliverNotice(0, notice.message) {
 		t.Error("a repeated notice started the copies again")
 	}
-	f.runFor(mesh.MaxMeasurementAge)
+	f.runFor(2 * mesh.MaxMeasurementAge)
+	if deliverNotice(0, notice.message) {
+		t.Error("a notice that the network had held for 20 s started the copies again")
+	}
+	f.runFor(mesh.MinDwellTime - 2*mesh.MaxMeasurementAge)
 	if deliverNotice(time.Second, notice.message) {
 		t.Error("a notice that waited 1s in a socket buffer started copies")
 	}

@@ -28,9 +28,9 @@ type receipt struct {
 	time     mesh.Time
 }
 
-// isCurrent is false once no older notice can be in flight. The sender's clock may then have wrapped, or restarted.
+// isCurrent is false after a dwell time, because the sender's clock wraps. Until then an older notice could replace a standby that works (P5).
 func (r receipt) isCurrent(now mesh.Time) bool {
-	return r.time != 0 && now.Sub(r.time) < mesh.MaxMeasurementAge
+	return r.time != 0 && now.Sub(r.time) < mesh.MinDwellTime
 }
 
 // exchange is the notices of one episode.
@@ -63,7 +63,9 @@ func (c *Controller) HandleNotice(now, arrivalTime mesh.Time, path mesh.Path, me
 		}
 		return
 	}
-	if latest := c.receipts[notice.Path]; latest.isCurrent(now) && notice.SendTime.Sub(latest.sendTime) <= 0 {
+	latest := c.receipts[notice.Path]
+	hasSameClock := latest.time >= c.options.Probes.FindPeer(path.Site).RestartTime()
+	if latest.isCurrent(now) && hasSameClock && notice.SendTime.Sub(latest.sendTime) <= 0 {
 		return
 	}
 	e := c.episodesByPath[notice.Path]
