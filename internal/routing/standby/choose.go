@@ -53,11 +53,35 @@ func (c candidate) compareClass(other candidate) int {
 type use struct {
 	tunnel mesh.Path
 	time   mesh.Time // when it last carried copies
+	// replacementTime is when tunnel followed another that had carried copies, however long ago, or 0.
+	replacementTime mesh.Time
 }
 
 // isBinding reports whether the tunnel may be replaced only if it is down (P5).
 func (u use) isBinding(now mesh.Time) bool {
 	return u.tunnel.Site != 0 && now.Sub(u.time) <= mesh.MinDwellTime
+}
+
+func (u *use) recordCopies(now mesh.Time, tunnel mesh.Path) {
+	if u.tunnel.Site != 0 && tunnel != u.tunnel {
+		u.replacementTime = now
+	}
+	u.tunnel, u.time = tunnel, now
+}
+
+// mayReplace reports whether another tunnel may follow previous. An overloaded tunnel can go down although most of its
+// round trips complete. So a second replacement within the dwell time also needs the tunnel to have lost its round trip for P3.
+func (c *Controller) mayReplace(now mesh.Time, e *episode, previous use) bool {
+	switch {
+	case !previous.isBinding(now):
+		return true
+	case !c.isExcluded(e, previous.tunnel):
+		return false
+	case previous.replacementTime == 0 || now.Sub(previous.replacementTime) > mesh.MinDwellTime:
+		return true
+	}
+	monitor := c.options.Probes.MonitorPath(previous.tunnel)
+	return monitor == nil || now.Sub(monitor.LastRoundTripTime()) >= mesh.MaxRoundTripAge
 }
 
 // reviewCandidates lists the candidates of e, best first, and describes the tunnels for the next notice.
@@ -139,7 +163,7 @@ func (c *Controller) chooseStandby(now mesh.Time, e *episode, priority int) {
 		uses = new([mesh.PriorityCount]use)
 		c.uses[e.monitor.Path] = uses
 	}
-	uses[priority] = use{tunnel: *standby, time: now}
+	uses[priority].recordCopies(now, *standby)
 	if !e.IsShared || priority <= policy.LowestInteractivePriority || e.rates[priority] <= maxSharedResendRate {
 		e.choice.Resent = e.choice.Resent.With(priority)
 	}
@@ -147,7 +171,7 @@ func (c *Controller) chooseStandby(now mesh.Time, e *episode, priority int) {
 
 // admitStandby returns a tunnel that has room for the copies of priority, or the zero Path. previous is the last standby of those flows.
 func (c *Controller) admitStandby(now mesh.Time, e *episode, priority int, previous use) mesh.Path {
-	isBound := previous.isBinding(now) && !c.isExcluded(e, previous.tunnel)
+	isBound := !c.mayReplace(now, e, previous)
 	eligible := make([]candidate, 0, mesh.MaxUplinks*mesh.MaxUplinks)
 	var uplinks mesh.UplinkSet
 	for _, next := range e.candidates {

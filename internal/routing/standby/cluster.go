@@ -69,7 +69,7 @@ func (c *Controller) reviewMembers(now mesh.Time, e *episode) {
 			e.memberTunnels[priority] = c.chooseMemberTunnel(now, priority, answered, uses[priority])
 		}
 		if tunnel := e.memberTunnels[priority]; tunnel.Site != 0 {
-			uses[priority], c.memberUses[e.monitor.Path] = use{tunnel, now}, uses
+			uses[priority], c.memberUses[e.monitor.Path] = use{tunnel: tunnel, time: now}, uses
 		}
 	}
 }

@@ -53,7 +53,7 @@ type Controller struct {
 	episodes       []*episode
 	hasNewInput    bool // some episode has
 	copyRates      [mesh.MaxUplinks]units.Rate
-	// uses holds the standbys that a chooser has used within the dwell time (P5).
+	// uses holds the standbys that a chooser has used within the dwell time, or on a path that still has flows (P5).
 	uses       map[mesh.Path]*[mesh.PriorityCount]use
 	memberUses map[mesh.Path]*[mesh.PriorityCount]use // likewise, for those at another member of a cluster
 	receipts   map[mesh.Path]receipt
@@ -165,7 +165,10 @@ func (c *Controller) Tick(now mesh.Time) {
 			return !slices.ContainsFunc(uses[:], func(u use) bool { return u.isBinding(now) })
 		}
 		c.policies.expireChanges(now)
-		maps.DeleteFunc(c.uses, hasExpired)
+		maps.DeleteFunc(c.uses, func(path mesh.Path, uses *[mesh.PriorityCount]use) bool {
+			isInUse := func(monitor *probe.Monitor) bool { return monitor.Path == path && monitor.CarriesFlows() }
+			return hasExpired(path, uses) && !slices.ContainsFunc(c.options.Probes.FindPeer(path.Site).Monitors(), isInUse)
+		})
 		maps.DeleteFunc(c.memberUses, hasExpired)
 		maps.DeleteFunc(c.receipts, func(_ mesh.Path, r receipt) bool { return !r.isCurrent(now) })
 	}

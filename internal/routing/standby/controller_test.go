@@ -163,3 +163,22 @@ func TestHubAdmitsTheHigherPriorityFirstAndCountsWaitingLoadOnce(t *testing.T) {
 	}
 	f.waitForStandby(time.Second, backup, f.newTunnel(isp))
 }
+
+// The standby of an outage long ago has been replaced, so a short silence of the present one permits no second replacement (P5).
+func TestSecondReplacementInADwellTimeNeedsALongSilence(t *testing.T) {
+	f := newFixture(t, hubSite, lightRates)
+	f.isTunnelFailed = [mesh.MaxUplinks][mesh.MaxUplinks]bool{mpls: {mpls: true}, isp: {isp: true, lte: true}, lte: {lte: true}}
+	f.waitForStandby(3*time.Second, session, f.newTunnel(lte))
+	f.isTunnelFailed[mpls][mpls], f.isTunnelFailed[isp][isp] = false, false
+	f.runFor(3 * mesh.MinDwellTime)
+	f.isTunnelFailed[mpls][mpls] = true
+	f.waitForStandby(detectionTimeout, session, f.newTunnel(isp))
+
+	f.isTunnelFailed[isp][isp] = true
+	for endTime := f.now.Add(mesh.MaxRoundTripAge - time.Second); f.now < endTime; f.runFor(tickInterval) {
+		if tunnels := f.findStandbys(session); tunnels[1] == f.newTunnel(lte) {
+			t.Fatalf("standbys %+v, expected the previous one or none", tunnels)
+		}
+	}
+	f.waitForStandby(2*time.Second, session, f.newTunnel(lte))
+}
