@@ -1,11 +1,13 @@
 package standby_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/standby"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -181,4 +183,20 @@ func TestSecondReplacementInADwellTimeNeedsALongSilence(t *testing.T) {
 		}
 	}
 	f.waitForStandby(2*time.Second, session, f.newTunnel(lte))
+}
+
+// Both ends have told each other that the standby has answered, and each believes that over its own timeouts.
+func TestStandbyThatFailsAfterItsAnswerIsExpectedToBeKept(t *testing.T) {
+	f := newFixture(t, hubSite, lightRates)
+	f.isTunnelFailed = [mesh.MaxUplinks][mesh.MaxUplinks]bool{mpls: {mpls: true}, isp: {isp: true, lte: true}, lte: {lte: true}}
+	f.waitForStandby(3*time.Second, session, f.newTunnel(lte))
+	f.isTunnelFailed[isp][isp] = false
+	f.runFor(3 * time.Second)
+	f.isTunnelFailed[lte][isp] = true
+	f.runFor(3 * time.Second)
+	var violation error
+	if tunnels := f.findStandbys(session); tunnels[0] != f.newTunnel(isp) {
+		violation = fmt.Errorf("standbys %+v 3 s after the failure of one, expected %+v", tunnels, f.newTunnel(isp))
+	}
+	knownbug.ExpectFailure(t, 1000, violation)
 }
