@@ -27,16 +27,40 @@ func deliversInTime(quality underlay.Quality) bool {
 // listDeliveringPaths yields the permitted paths of flow to site, once for each maximal part of interval in which they deliver.
 // A tunnel with a NAT at both ends must be open already. The gateway behind any other NAT can open it with one packet.
 func (c *checker) listDeliveringPaths(flow *flowLog, site mesh.SiteID, interval history.Interval) iter.Seq2[mesh.Path, history.Interval] {
+	return c.listLastingPaths(flow, site, interval, func(history.Interval) bool { return true })
+}
+
+// listDeliveringPeriods returns the maximal parts of interval in which source's path delivers.
+func (c *checker) listDeliveringPeriods(source mesh.SiteID, path mesh.Path, interval history.Interval) (periods []history.Interval) {
+	for _, span := range groundtruth.Trace(c.model, newAlternativeRoute(source, path), interval, deliversInTime) {
+		if span.Class {
+			if span.Start = c.findDeliveryStart(source, path, span.Start); !span.IsEmpty() {
+				periods = append(periods, span.Interval)
+			}
+		}
+	}
+	return periods
+}
+
+// listLastingPaths is listDeliveringPaths without some of the periods for which isLongEnough is false. That must also
+// be false for every part of such a period. A late host's losses then spare the traces of most paths through it.
+func (c *checker) listLastingPaths(
+	flow *flowLog, site mesh.SiteID, interval history.Interval, isLongEnough func(history.Interval) bool,
+) iter.Seq2[mesh.Path, history.Interval] {
 	return func(yield func(mesh.Path, history.Interval) bool) {
+		partsByRelay := map[mesh.SiteID][]history.Interval{}
 		for path := range c.listPermittedPaths(flow, site, interval) {
-			route := newAlternativeRoute(flow.Source, path)
-			for _, span := range groundtruth.Trace(c.model, route, interval, deliversInTime) {
-				if !span.Class {
-					continue
-				}
-				span.Start = c.findDeliveryStart(flow.Source, path, span.Start)
-				if !span.IsEmpty() && !yield(path, span.Interval) {
-					return
+			parts, isKnown := partsByRelay[path.Relay]
+			if !isKnown {
+				parts = c.model.ListUnblockedPeriods(flow.Source, site, path.Relay, interval)
+				parts = slices.DeleteFunc(parts, func(part history.Interval) bool { return !isLongEnough(part) })
+				partsByRelay[path.Relay] = parts
+			}
+			for _, part := range parts {
+				for _, period := range c.listDeliveringPeriods(flow.Source, path, part) {
+					if !yield(path, period) {
+						return
+					}
 				}
 			}
 		}

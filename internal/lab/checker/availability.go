@@ -94,18 +94,22 @@ func (c *checker) findOpenPath(
 	flow *flowLog, interval history.Interval, minEndTime time.Duration,
 	getDeadline func(path mesh.Path, resumeTime, deliveryTime time.Duration) time.Duration,
 ) (mesh.Path, history.Interval, bool) {
+	isLongEnough := func(period history.Interval) bool {
+		return period.End >= minEndTime && period.Length() > maxDetectionTime
+	}
 	for active := range c.listDecidingPeriods(flow.Source, interval) {
 		for _, site := range c.model.ListDestinationSites(flow.Destination) {
 			serving := history.Interval{Start: c.findDecisionStart(site, active), End: active.End}
-			if serving.Length() <= maxDetectionTime || serving.End < minEndTime {
+			if !isLongEnough(serving) {
 				continue
 			}
-			for path, period := range c.listDeliveringPaths(flow, site, serving) {
+			for path, period := range c.listLastingPaths(flow, site, serving, isLongEnough) {
 				// A destination that knows nothing of the flow has no reason to open its NAT.
-				period.Start = c.findOpenTime(flow.Source, path, period.Start)
+				if period.Start = c.findOpenTime(flow.Source, path, period.Start); !isLongEnough(period) {
+					continue
+				}
 				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
-				if period.End >= minEndTime && period.Length() > maxDetectionTime &&
-					period.End > getDeadline(path, active.Start, period.Start)+setupTime+c.getTolerance() {
+				if period.End > getDeadline(path, active.Start, period.Start)+setupTime+c.getTolerance() {
 					return path, period, true
 				}
 			}

@@ -27,7 +27,7 @@ type packetScope struct {
 
 // WithDisturbances returns the ground truth in which each of the history's disturbances had its worst effect.
 func (m *Model) WithDisturbances() *Model {
-	packets := map[packetScope][]history.Disturbance{}
+	packets, losses := map[packetScope][]history.Disturbance{}, map[packetScope][]history.Disturbance{}
 	pauses, lags := map[mesh.SiteID][]history.Disturbance{}, map[mesh.SiteID][]history.Disturbance{}
 	saturations := map[mesh.SiteID][]history.Disturbance{}
 	for _, disturbance := range m.History.Disturbances {
@@ -44,12 +44,16 @@ func (m *Model) WithDisturbances() *Model {
 		}
 		if scope := (packetScope{sender: disturbance.Peer, receiver: site}); kind != history.DisturbanceClient {
 			packets[scope] = append(packets[scope], disturbance)
+			if kind == history.DisturbanceLoss {
+				disturbance.Delay = 0
+				losses[scope] = append(losses[scope], disturbance)
+			}
 		}
 	}
 	disturbed := *m
 	disturbed.undisturbed, disturbed.processes = m, slices.Clone(m.processes)
 	disturbed.packetDisturbances, disturbed.labLags = buildEffectTimelines(packets), buildEffectTimelines(lags)
-	disturbed.saturations = buildEffectTimelines(saturations)
+	disturbed.packetLosses, disturbed.saturations = buildEffectTimelines(losses), buildEffectTimelines(saturations)
 	for site, effects := range buildEffectTimelines(pauses) {
 		disturbed.processes[site-1] = addPauses(&m.processes[site-1], effects)
 	}
@@ -124,19 +128,43 @@ func (s *routeSegment) addDisturbances(index int, tunnel underlay.Tunnel, instan
 
 // ListBlockedPeriods returns, in order, the maximal parts of interval in which every route from source to destination
 // is blocked at one of its ends: the destination did not run, or a disturbance lost all packets of either.
-func (m *Model) ListBlockedPeriods(source, destination mesh.SiteID, interval history.Interval) (periods []history.Interval) {
+func (m *Model) ListBlockedPeriods(source, destination mesh.SiteID, interval history.Interval) []history.Interval {
+	return m.listPeriods(true, []mesh.SiteID{destination}, []packetScope{{receiver: source}, {receiver: destination}}, interval)
+}
+
+// ListUnblockedPeriods returns, in order, the maximal parts of interval in which the routes from source to destination through relay,
+// or the direct ones if that is 0, are blocked by no gateway that does not run and by no disturbance. It is far cheaper than a Trace.
+func (m *Model) ListUnblockedPeriods(source, destination, relay mesh.SiteID, interval history.Interval) []history.Interval {
+	sites, scopes, previous := []mesh.SiteID{relay, destination}, []packetScope{{receiver: source}}, source
+	if relay == 0 {
+		sites = sites[1:]
+	}
+	for _, site := range sites {
+		scopes = append(scopes, packetScope{receiver: site}, packetScope{sender: previous, receiver: site}, packetScope{sender: site, receiver: previous})
+		previous = site
+	}
+	return m.listPeriods(false, sites, scopes, interval)
+}
+
+// listPeriods returns the maximal parts of interval in which one of sites does not run or one of scopes
+// loses its packets if selectsBlocked is true, and otherwise the remaining parts.
+func (m *Model) listPeriods(selectsBlocked bool, sites []mesh.SiteID, scopes []packetScope, interval history.Interval) (periods []history.Interval) {
 	for !interval.IsEmpty() {
-		state, period := m.GetProcessState(destination, interval.Start)
-		isBlocked, part := state != history.ProcessRunning, interval.Intersect(period)
-		for _, site := range [...]mesh.SiteID{source, destination} {
-			if effects := m.packetDisturbances[packetScope{receiver: site}]; effects != nil {
+		isBlocked, part := false, interval
+		for _, site := range sites {
+			state, period := m.GetProcessState(site, part.Start)
+			isBlocked, part = isBlocked || state != history.ProcessRunning, part.Intersect(period)
+		}
+		for _, scope := range scopes {
+			if effects := m.packetLosses[scope]; effects != nil {
 				effect, period := effects.get(part.Start)
 				isBlocked, part = isBlocked || effect.isBlocked, part.Intersect(period)
 			}
 		}
-		if last := len(periods) - 1; isBlocked && last >= 0 && periods[last].End == part.Start {
+		isSelected := isBlocked == selectsBlocked
+		if last := len(periods) - 1; isSelected && last >= 0 && periods[last].End == part.Start {
 			periods[last].End = part.End
-		} else if isBlocked {
+		} else if isSelected {
 			periods = append(periods, part)
 		}
 		interval.Start = part.End

@@ -50,6 +50,7 @@ type Model struct {
 	// These are set only by WithDisturbances.
 	undisturbed          *Model
 	packetDisturbances   map[packetScope]*timeline[disturbanceEffect]
+	packetLosses         map[packetScope]*timeline[disturbanceEffect] // those of packetDisturbances that block
 	labLags, saturations map[mesh.SiteID]*timeline[disturbanceEffect]
 }
 
