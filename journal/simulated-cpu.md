@@ -72,3 +72,4 @@ It is useless for edits, because it multiplies the operators' requests. Suite re
 
 Two errors remain. Relayed packets count as packets between relays, so the proxy understates a storm of them. And all 7 µs of a flow event are charged to the core's thread, although a real one takes 4 and the API's goroutines the rest.
 Dividing them so cut the violations of `main-job-busy --scale 0.034 --hub-load 3000 --seed 2` from 9,422 to 232, the earliest in the cold start. That change was not merged, because it shifts every seed of the regression tests.
+It has been [since](many-flows.md#the-simulators-costs).

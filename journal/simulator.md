@@ -171,3 +171,17 @@ The baseline is `ea1317e`'s routing under both models:
 
 So that release does not depend on even spacing. One seeded test did change: `TestFlowsLeaveDegradedTrunkWithoutHerding` without redundancy had a p99 of 1,606 ms for seed 3, against its limit of 1,500.
 That limit is marginal under either model. Of seeds 1 to 8, two exceed it with even packets (1,888 and 1,607 ms), and one with uneven ones.
+
+## With standbys, repair and path groups
+
+`main-job` with 3,000 gateways, seed 101, on the same machine, one run each:
+
+| | CPU-s | Wall time, s | Peak memory, GB |
+|---|--:|--:|--:|
+| `ea1317e` | 2,487 | 316 | 11.1 |
+| This release, before its last changes to routing | 2,377 | 345 | 9.1 |
+
+**So the aim of three times the speed in half the memory is missed.** The new mechanisms have used up what prefetching gained.
+A profile with 610 gateways and 14 s is flat. The probes' tick with its data samples takes 24%, receiving 20%, the collector 15%, and steering's tick 8%. Those are the gateway's own code, which a faithful simulator must run.
+The data plane's model takes 6%, so a simulator that cost nothing would be about 1.3 times as fast. No function has over 5%, apart from the prefetch instructions (9%) and the handshakes' curve arithmetic (6% of so short a run).
+The collector's share is the price of `GOGC=25`, so speed and memory pull against each other. What would help is unchanged: fewer readings of a healthy path, and one record for a path in place of five.
