@@ -39,6 +39,7 @@ with which a model found the bug, and which the repository does not keep. The en
 - [Bounding the search](bounded-search.md)
 - [The check storm](probe-budget.md)
 - [The baseline](baseline.md)
+- [One rule for the default order](default-order.md)
 
 ## Herding, congestion and loss
 
@@ -97,6 +98,7 @@ with which a model found the bug, and which the repository does not keep. The en
 - [Wire versions and feature levels after 0.3](wire-versions.md)
 - [The adapter for release 0.3](legacy-adapter.md)
 - [Restarts that calls do not notice](restart-in-place.md)
+- [Checking the upgrade against the real releases](upgrade-check.md)
 
 ## Forwarding
 
@@ -106,6 +108,7 @@ with which a model found the bug, and which the repository does not keep. The en
 - [Full uplinks, GRO and floods](uplink-queues.md)
 - [Traffic classes and ECN](traffic-classes.md)
 - [Path MTU](path-mtu.md)
+- [The forwarder under overload](forwarder-overload.md)
 
 ## The guard
 
@@ -160,6 +163,7 @@ with which a model found the bug, and which the repository does not keep. The en
 - [Seven records of 24 gateways, and their checker's violations](record-and-check.md)
 - [The rare violations, other than `failover` and `dwell`](rare-violations.md)
 - [Violations at `52c735a`](open-violations.md)
+- [What the code assumes of other programs](dependency-check.md)
 
 ## Tests and CI
 
