@@ -16,6 +16,8 @@ const (
 	sitesPerShard = 100
 	// baseShardCount shards are added. Gateways answer a shard's drops with ten times their steady probes, which one shard cannot drain.
 	baseShardCount = 3
+	// branchShardCount replaces it on a host of branches among other hosts, which needs its CPUs for them and carries only their own packets.
+	branchShardCount = 2
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
 	maxBurstSitesPerCore = 2
@@ -81,13 +83,16 @@ func (c *Cluster) findOnlyHub() *scenario.Site {
 }
 
 func (c *Cluster) countNeededShards() int {
-	senderCount := len(c.sites)
+	senderCount, baseCount := len(c.sites), baseShardCount
+	if c.group.HostCount() > 1 {
+		baseCount = branchShardCount
+	}
 	for _, site := range c.sites {
 		if site.spec.Named { // The sites of all hosts send to a hub.
-			senderCount = len(c.scenario.Topology.Sites)
+			senderCount, baseCount = len(c.scenario.Topology.Sites), baseShardCount
 		}
 	}
-	return senderCount/sitesPerShard + baseShardCount
+	return senderCount/sitesPerShard + baseCount
 }
 
 // allocateCPUs sets c.cpus, tunes the garbage collector and returns the emulator's sharding.
