@@ -55,10 +55,13 @@ Simulated, one run each. Each row adds to the one above, with other changes in b
 | `a7bce1ad` | 101 | 334,964 of P6 | 0.696 / 0.047 | 1,140 | 28.2 | 416 |
 | The core's share of an event | 102 | 4 of P6, 12 of P5 | 0.204 / 0.043 | 1,370 | 28.0 | 413 |
 | The reverted design of repair | 102 | 29 of P6 | 0.164 / 0.043 | 0 | 20.3 | 393 |
+| The kept design in its place | 102 | 50 of P6 | 0.159 / 0.045 | 200 | 18.8 | 395 |
 
 The median recovery from each trunk's failure is 54 to 56 ms, as in `main-job`. The moves follow after about 600 ms in both.
+Nearly all of the remaining avoidable time is spent on dead paths. After the busiest trunk fails, priorities 2 and 3 have a p99 of 195 ms, but half of the branches move their last flows only after 1.3 s,
+which is when they stop waiting for a grant. A queue from the double count below would explain that; the grants were not traced. Seed 102 is also harder in `main-job`, with 0.105% against 0.075% for seed 101.
 
-**The last violations of P6** were flows of the first second that took 1.13 s, while most others took under half of that. A lost or deferred record waits in the hub's backlog twice, which fits that time, though their records were not traced.
+**The last violations of P6** were flows of the first second that took 1.13 s. At the one site that was traced, later flows were bound before them, and they arrived with those placed 0.3 to 0.4 s later. So their update was lost or deferred, and its repetition met a backlog of 0.65 s.
 Such a repetition is now urgent, once a later update's acknowledgement shows the loss (`3511ff22`). At `--scale 0.03 --hub-load 3000` that alone changed nothing beyond the noise: 0, 24 and 3 violations became 0, 1 and 28, because that proxy's four cores were full.
 Not kept: counting no further attempt for the timeouts that follow a late acknowledgement. It saved no messages there, and had 248, 1 and 162. With `c05e91f5` the same three seeds have none.
 

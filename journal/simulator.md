@@ -183,5 +183,5 @@ That limit is marginal under either model. Of seeds 1 to 8, two exceed it with e
 
 **So the aim of three times the speed in half the memory is missed.** The new mechanisms have used up what prefetching gained.
 A profile with 610 gateways and 14 s is flat. The probes' tick with its data samples takes 24%, receiving 20%, the collector 15%, and steering's tick 8%. Those are the gateway's own code, which a faithful simulator must run.
-The data plane's model takes 6%, so a simulator that cost nothing would be about 1.3 times as fast. No function has over 5%, apart from the prefetch instructions (9%) and the handshakes' curve arithmetic (6% of so short a run).
+Reading the modelled data plane's counters is 6 of the tick's 24. No function has over 5%, apart from the prefetch instructions (9%) and the handshakes' curve arithmetic (6% of so short a run).
 The collector's share is the price of `GOGC=25`, so speed and memory pull against each other. What would help is unchanged: fewer readings of a healthy path, and one record for a path in place of five.
