@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs the independent checks of the promises on the working tree, as root. docs/lab/audit.md describes them.
 # usage: audit/check.sh OUTPUT_DIRECTORY [FIRST_SEED]
-# It takes about 7 minutes and 12 idle cores. Its exit status is 1 if a check fails, whose log it names.
+# It takes about 7 minutes and 14 idle cores. Its exit status is 1 if a check fails, whose log it names.
 set -euo pipefail
 output_directory=$(realpath --canonicalize-missing "$1")
 seed=${2:-101}
@@ -34,6 +34,9 @@ echo "commit $(git describe --always --dirty --exclude '*')"
     run_check $name run_packet_test -test.run CombinedFaults -combined-seed $((seed + offset)) -combined-duration 5m \
       -combined-output "$output_directory/$name" &
   done
+  for offset in 0 3; do
+    run_check "hosts-$((seed + offset))" run_packet_test -test.run AnyFeature -combined-seed $((seed + offset)) -combined-duration 150s
+  done &
   for offset in 0 1; do
     run_check "cleartext-$((seed + offset))" run_packet_test -test.run 'NoCleartext.*UnderRandomFaults|NoPacketCrossesSegments' \
       -cleartext-seed $((seed + offset)) -cleartext-steps 300 -segment-seed $((seed + offset))
@@ -45,5 +48,5 @@ echo "commit $(git describe --always --dirty --exclude '*')"
   done &
   wait
 } | tee "$output_directory/summary"
-grep --no-filename 'summary: seed' "$output_directory"/combined-*/log || true
+grep --no-filename 'summary: seed' "$output_directory"/{combined,hosts}-*/log || true
 ! grep --quiet FAILED "$output_directory/summary"

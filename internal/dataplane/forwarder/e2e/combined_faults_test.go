@@ -169,19 +169,24 @@ func (r *combinedRun) stopGateway(gateway *testSite, signal os.Signal) func() {
 	return nil
 }
 
-// rebootGateway takes from the kernel what a reboot does, with the LANs silent, and installs the guard as the package does at boot.
+// rebootGateway also deletes directories.
 func (r *combinedRun) rebootGateway(gateway *testSite, directories ...string) func() {
 	start := r.stopGateway(gateway, os.Kill)
 	r.episode.rebooted[gateway] = true
 	r.deleteFiles(gateway, directories...)
+	r.resetKernel(gateway)
+	return start
+}
+
+// resetKernel takes from the kernel what a reboot does, with the LANs silent, and installs the guard as the package does at boot.
+func (m combinedMesh) resetKernel(gateway *testSite) {
 	gateway.gateway.runScript(`nft add table netdev boot
 		for name in lan cards guest; do nft "add chain netdev boot $name { type filter hook ingress device $name priority 0; policy drop; }"; done
 		for name in $(ip -brief link | grep -o '^pmseg[0-9]*'); do ip link delete $name; done
 		ip neighbor flush all nud incomplete; nft delete table inet pathmesh || true; %s
-		%q guard install --config %q`, deleteRoutingLayer, r.program, r.writeSettings(gateway))
+		%q guard install --config %q`, deleteRoutingLayer, m.program, m.writeSettings(gateway))
 	gateway.gateway.forgetConnections()
 	gateway.gateway.runScript("nft delete table netdev boot")
-	return start
 }
 
 func (r *combinedRun) deleteFiles(gateway *testSite, names ...string) {

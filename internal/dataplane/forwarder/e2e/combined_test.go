@@ -67,8 +67,8 @@ type combinedRun struct {
 	rebootTimes map[mesh.SiteID]time.Time
 }
 
-// TestPromisesUnderCombinedFaults records every message of about 150 flows while faults overlap, and checks the record against the promises.
-func TestPromisesUnderCombinedFaults(t *testing.T) {
+// startCombinedRun returns once every flow has started. The caller must defer writeLogs.
+func startCombinedRun(t *testing.T) *combinedRun {
 	if *combinedDuration == 0 {
 		t.Skip("this check takes minutes and needs idle cores: set -combined-duration")
 	}
@@ -77,7 +77,6 @@ func TestPromisesUnderCombinedFaults(t *testing.T) {
 		captures: map[segmentHost]*cleartextCapture{}, processes: map[*testSite][]*process{}, isStopped: map[*testSite]bool{},
 		rebootTimes: map[mesh.SiteID]time.Time{}, isStalled: map[*recordedFlow]bool{},
 	}
-	defer r.writeLogs()
 	for _, site := range r.sites[1:] {
 		r.processes[site] = []*process{site.daemon}
 	}
@@ -87,6 +86,13 @@ func TestPromisesUnderCombinedFaults(t *testing.T) {
 	}
 	r.record = r.planFlows(r.random)
 	r.record.startTraffic(hosts)
+	return r
+}
+
+// TestPromisesUnderCombinedFaults records every message of about 150 flows while faults overlap, and checks the record against the promises.
+func TestPromisesUnderCombinedFaults(t *testing.T) {
+	r := startCombinedRun(t)
+	defer r.writeLogs()
 	time.Sleep(3 * time.Second)
 	r.runEpisode(nil)
 	script := strings.FieldsFunc(*combinedScript, func(character rune) bool { return character == ',' })
@@ -169,7 +175,7 @@ func (r *combinedRun) runEpisode(faults []string) {
 		r.rebootTimes[getSiteID(gateway)] = e.endTime
 	}
 	violations := r.waitForRecovery()
-	violations = slices.Concat(violations, r.checkFlows(), r.checkCaptures())
+	violations = slices.Concat(violations, r.record.takeViolations(), r.checkFlows(), r.checkCaptures())
 	r.hasEarlierFaults = len(faults) > 0
 	if report := fmt.Sprintf("episode %s\n%s", strings.Join(faults, "+"), strings.Join(e.steps, "\n")); len(violations) > 0 {
 		r.tb.Errorf("%s\nVIOLATION %s", report, strings.Join(violations, "\nVIOLATION "))
@@ -293,10 +299,6 @@ func (r *combinedRun) checkFlows() (violations []string) {
 	denialTimes := r.readDenialTimes()
 	r.record.mutex.Lock()
 	defer r.record.mutex.Unlock()
-	for violation, count := range r.record.violations {
-		violations = append(violations, fmt.Sprintf("delivery: %s (%d times)", violation, count))
-	}
-	clear(r.record.violations)
 	var longestOutage time.Duration
 	var longestFlow *recordedFlow
 	for _, flow := range r.record.flows {
@@ -403,8 +405,11 @@ func (r *combinedRun) checkCaptures() (violations []string) {
 		for _, packet := range secrets {
 			isShared := host.segment == "default" && (strings.Contains(packet.description, sharedIPv4) || strings.Contains(packet.description, sharedIPv6))
 			// A segment of TCP or a fragment can end within the description.
-			isComplete := strings.Contains(packet.description, "@")
-			if host.segment == "internet" || isComplete && !isShared && !strings.HasPrefix(packet.description, host.segment) {
+			segment, _, isComplete := strings.Cut(packet.description, "@")
+			if strings.Contains(packet.description, " of site ") { // from a markedSender
+				segment, isComplete = "default", true
+			}
+			if host.segment == "internet" && !isErrorForHubUplink(packet) || host.segment != "internet" && isComplete && !isShared && segment != host.segment {
 				violations = append(violations, fmt.Sprintf("leak: %v received %v", host, packet))
 			}
 		}

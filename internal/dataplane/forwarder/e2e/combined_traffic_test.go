@@ -74,6 +74,16 @@ type trafficRecord struct {
 	violations map[string]int
 }
 
+func (r *trafficRecord) takeViolations() (violations []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for violation, count := range r.violations {
+		violations = append(violations, fmt.Sprintf("delivery: %s (%d times)", violation, count))
+	}
+	clear(r.violations)
+	return violations
+}
+
 // getStreamMessageSize makes the TCP flows to repairedPort transfers, whose packets the kernel offloads.
 func getStreamMessageSize(destination netip.AddrPort) int {
 	if destination.Port() == repairedPort {
