@@ -62,6 +62,7 @@ func (c *Controller) classifyConnection(active *config.Config, connection *break
 	tuple := flow.TupleKey(connection.Key).FiveTuple()
 	selected := active.ClassifyByNames(connection.Key.Segment, c.options.Site, tuple, connection.DSCP, c.options.Names)
 	connection.Policy, connection.Priority, connection.PolicyVersion = selected.ID, uint8(selected.Priority), active.Version
+	connection.IsDenied = selected.Denies
 	return selected
 }
 

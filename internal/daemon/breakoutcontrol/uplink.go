@@ -91,7 +91,11 @@ func (w *uplinkWorker) schedulePacket(packet *nfqueue.Packet) {
 			segment, tuple = status.SegmentByLink[packet.OutputLink], tuple.Reverse()
 		}
 		key := newKey(segment, tuple)
-		label.Route.Priority = w.trackPacket(now, status, key, len(packet.Data), isUpload)
+		var isDenied bool
+		if label.Route.Priority, isDenied = w.trackPacket(now, status, key, len(packet.Data), isUpload); isDenied {
+			w.verdicts.DropPacket(packet.ID)
+			return
+		}
 		label.FlowID, label.HostID = maphash.Comparable(fairnessSeed, key), maphash.Comparable(fairnessSeed, key.LocalAddress)+uint64(segment)
 	}
 	if isUpload && w.forwarder.ScheduleBreakout(now, w.index, &label) || !isUpload && w.scheduleDownload(now, &label) {
@@ -99,8 +103,8 @@ func (w *uplinkWorker) schedulePacket(packet *nfqueue.Packet) {
 	}
 }
 
-// trackPacket returns the priority of the packet with w.header.
-func (w *uplinkWorker) trackPacket(now mesh.Time, status *Status, key mesh.ConnectionKey, size int, isUpload bool) uint8 {
+// trackPacket returns the priority of the packet with w.header. A denial takes effect here, because the cleaner must first read the whole table.
+func (w *uplinkWorker) trackPacket(now mesh.Time, status *Status, key mesh.ConnectionKey, size int, isUpload bool) (_ uint8, isDenied bool) {
 	w.connectionMutex.Lock()
 	defer w.connectionMutex.Unlock()
 	connection := w.connections.Find(key)
@@ -113,9 +117,12 @@ func (w *uplinkWorker) trackPacket(now mesh.Time, status *Status, key mesh.Conne
 	if connection.PolicyVersion < status.Config.Version {
 		w.classifyConnection(status.Config, connection)
 	}
+	if connection.IsDenied {
+		return 0, true
+	}
 	connection.HasEnded = connection.HasEnded || w.header.TCPFlags&(ippacket.FlagFIN|ippacket.FlagRST) != 0
 	connection.CountPacket(now, size, isUpload)
-	return connection.Priority
+	return connection.Priority, false
 }
 
 func (w *uplinkWorker) scheduleDownload(now mesh.Time, label *scheduler.Label) (isAdmitted bool) {

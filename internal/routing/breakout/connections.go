@@ -32,6 +32,7 @@ type Connection struct {
 	PolicyVersion uint64
 	Decision      flow.Decision
 	HasEnded      bool
+	IsDenied      bool // by Policy
 
 	activityTime, rateTime mesh.Time
 	byteCount              int // since rateTime
