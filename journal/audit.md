@@ -275,4 +275,78 @@ Builds A and B are development builds after release 0.2, whose changes the histo
 
 ## Combined faults with real packets
 
-`TestPromisesUnderCombinedFaults` is model-made, from the promises and the guide. Its results follow.
+The audit above uses the Flow API, so it sees no packet. Each real-packet test has one feature and one fault. Segments, clusters, breakout and repair had never met.
+
+**Method.** The check is model-made, and was written from the brief, the promises and the guide by a model that had written none of the product.
+Ten real gateways have three segments with equal addresses, a cluster of three, a shared service, learned routes, breakout, a one-way denial and lossy lines.
+152 UDP and TCP flows of both IP versions send messages with a number and a CRC, and the hosts record each sending, delivery and reply. Packet sockets search every LAN and the underlay for their markers.
+
+`TestPromisesUnderCombinedFaults` overlaps two or three of 22 kinds of faults and edits, and then undoes them. `TestNoLeakOfAnyFeatureUnderHostFaults` accumulates the
+[faults of hosts](random-capture.md) instead. `audit/check.sh DIRECTORY` runs both, the earlier captures and the audit above.
+
+| Promise | Source | What the record must show |
+|---|---|---|
+| P1 to P6, `failover`, `service_affinity` | Brief, promises | The audit above, on real processes |
+| `failover` | Promises | A flow that had a path gets a reply at least every 3.5 s, or 6.5 s if it must change its site |
+| `confidentiality` | Promises | No marker in the underlay, but those of permitted Internet traffic |
+| `isolation` | Promises | Each message and each marker reaches only its own segment, with its sender's address, or a shared service that a policy allows |
+| Denials | Promises, policies | No denied message arrives, at any time. A new denial holds 100 ms after either end has logged its version |
+| `routes` | Promises, routes | After a withdrawal, flows reach the other site, also during a split |
+| Copies and repair deliver a packet once | Policies | No corrupt message, and no duplicate unless a cluster is an end |
+| A restart, an edit or a member's loss resets no connection | Operations, data center | No reset, unless a connection changes its site or its public address |
+| A gateway undoes changes of its host, and returns from a reboot, a lost disk and new hardware | Host routing, rollout | Every flow has a reply within 20 s of the last fault |
+| Edits resume | P1, P2 | A last edit reaches every gateway |
+
+It does not see paths, so P3 to P6 rest on the audit above and on the lab. Its router follows the exported routes in place of BIRD. It has no learned domain, and no hub's default route beside a reboot.
+With two LANs of one gateway swapped in its settings, it reports the crossing packets within one fault.
+
+### Findings
+
+| Combination | What happened | Now |
+|---|---|---|
+| Breakout, and a reboot, new hardware or a first policy | A UDP flow that sent while no gateway ran was tracked without an uplink, and stayed so for as long as it sent | Connections without an uplink and without a reply are decided again. `TestBreakoutFlowsOutlastAReboot` |
+| Breakout and a reboot | TCP stalled until its timeout | It breaks out again, and continues or is reset. The same test |
+| Breakout, a denial and a stopped gateway | **The denied host's packets followed the host's own routes**, and that flow then outlasted the start | The guard drops what no process has judged. `TestDeniedHostReachesNoInternetWhileItsGatewayIsDown` |
+| Breakout and a new denial | Connections passed for up to 0.4 s more, while the kernel's table was read | `TestDenialAppliesToTheNextPacketOfAConnection` |
+| Breakout, a failed uplink and a restart | The failover took 3.9 s | `TestUplinkThatIsSilentSinceTheStartFailsWithinTheFailoverTime` |
+| Segments and a replaced or flushed table | By reading: a segment's packets were tracked in the default zone meanwhile | Both tables set the zone, and drop until they can. It has no test of its own |
+| A shared service and reboots | A UDP flow had an unknown initiator, and the isolation denied it | `TestFlowToASharedServiceOutlastsTheRebootOfBothEnds` |
+| A segment and a member's crash | **Its exported routes stayed**, so the router kept using the dead member | `TestSegmentsImportAndExportTheirOwnRoutes` |
+| A segment and a member's LAN | **Peers kept sending to a member that had lost that segment's LAN** | `TestMemberThatLosesTheLANOfASegmentYieldsToTheOthers` |
+| A shared service and a member's reboot | A flow hid another segment's with the same tuple | [Bug 1060](bug-1060-shared-tuple.md) |
+
+Four more are limits that the guide did not state. It does now, and the check excuses exactly these:
+
+- A member that has lost its LAN keeps the flows that are within their dwell time, as P5 demands.
+- A member drops the replies from a learned prefix that only the other members announce.
+- Under a one-way denial, UDP replies that reach another member than the router uses are dropped.
+- A new machine enforces no denial on the host's own routes until its gateway has run.
+
+**One is unexplained.** In one episode, with a failed uplink at the client, a restart in place at the server and an edit, two calls each had seven or eight duplicates within 0.3 s.
+About 25 further episodes with a restart in place, beside loss or a failed uplink, had none. So it has no test.
+
+A variant without the features of level 5 ran four of the ten gateways on release 0.3, and upgraded and downgraded them among the faults and edits. Its 42 episodes had no violation.
+Four UDP flows under the one-way denial never started there, as the guide says of the first minute after a boot.
+
+### Bugs 6, 395 and 555
+
+Each is closed, and its tests run in CI: `TestDeniedConnectionThatBothGatewaysForgotIsReset` and `TestDenialEndsAUDPFlowThatBothGatewaysForgot` with real packets of both IP versions,
+and the three `TestVersionsPassRelays` tests in virtual time. The last have no real packets, because the bug was in the spread of versions.
+
+### A large inventory
+
+`BenchmarkLargeInventory` has 10,000 sites and 100,000 prefixes. These are real packets on virtual Intel Xeon cores, with three edits and restarts for each column, at `9412f11a`.
+
+| | Target | One core | Two cores |
+|---|--:|--:|--:|
+| A prefix edit applies (ms) | 100 | 26 to 38 | 25 to 39 |
+| A restarted gateway forwards (ms) | 1,000 | 315 to 769 | 160 to 234 |
+| Peak memory (MB) | 150 | 72 to 105 | 77 to 96 |
+| **A call's worst round trip during the edit (ms)** | **5** | **15 to 26** | **3.3 to 9.1** |
+
+A profile of the branch showed 70 to 80 ms of CPU time around an edit. Of those, 22 to 25 compared all routes of two versions, for a table that holds only those within the local prefixes.
+Without that comparison, the call's worst round trip on one core fell from a median of 24 ms (18 to 32) to 11 (5.4 to 24), in eight edits each, in alternating runs.
+
+**What stands in the way of 5 ms:** `Config.Apply` still takes 15 ms without a pause, of which 11 encode and hash the inventory twice, and the guard's pass takes 10 to 13.
+With one processor, the Go runtime looks at the network only every 10 ms meanwhile. [A second processor](declared-guard.md#what-stands-in-the-way) costs throughput, and two real cores still miss the target in two of three edits.
+Hashing once would save about 5 ms, and hashing by parts 11. Neither was built, because the pass alone exceeds the target.

@@ -91,7 +91,9 @@ func (r *combinedRun) changeUplinkInterface(gateway *testSite) func() {
 	}
 	index := r.random.IntN(2)
 	name := []string{"mpls", "isp"}[index]
-	script := []string{"ip link set dev NAME down", "ip link set dev NAME down; ip link set dev NAME name other up", "ip address flush dev NAME scope global"}
+	script := []string{
+		"ip link set dev NAME down", "ip link set dev NAME down; ip link set dev NAME name other up", "ip address flush dev NAME scope global",
+	}
 	step := strings.ReplaceAll(script[r.random.IntN(len(script))], "NAME", name)
 	r.logStep("%s", step)
 	r.episode.failedUplinks[gateway] = append(r.episode.failedUplinks[gateway], name)
