@@ -34,7 +34,7 @@ func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, res
 			continue
 		}
 		deadline = max(deadline, c.findAnswerDeadline(flow.Source, other, wait.Start))
-		for _, outage := range c.listOutages(flow, other, wait, func(outages []history.Interval) bool { return len(outages) == 0 }) {
+		for _, outage := range c.listGatewayOutages(flow, other, wait) {
 			// No path counts during the source's startup, although the site may have answered then.
 			startup, _ := c.model.FindStartup(flow.Source, outage.Start)
 			noticeTime := max(outage.Start, startup.End) + maxDetectionTime
@@ -45,6 +45,11 @@ func (c *checker) findAffinityDeadline(flow *flowLog, wait history.Interval, res
 		}
 	}
 	return deadline
+}
+
+// listGatewayOutages is listOutages for the gateway with id alone. Only that member of a cluster knows which flows it holds.
+func (c *checker) listGatewayOutages(flow *flowLog, id mesh.SiteID, interval history.Interval) []history.Interval {
+	return c.listOutages(flow, c.listDeliveringPaths(flow, id, interval), interval, func(outages []history.Interval) bool { return len(outages) == 0 })
 }
 
 // mayHaveForgottenFlows reports whether other sites may hold flows of source at instant that it does not know of.
@@ -80,7 +85,7 @@ func (c *checker) hasAnsweredSinceFirstBoot(flow *flowLog, site mesh.SiteID, ins
 	state, period := c.model.GetProcessState(flow.Source, query.Start)
 	return query.End <= instant && state == history.ProcessRunning && period.End >= query.End &&
 		!c.model.WasStopped(flow.Source, history.NewClosedInterval(0, instant)) &&
-		len(c.listOutages(flow, site, query, func(outages []history.Interval) bool { return len(outages) == 0 })) == 0
+		len(c.listGatewayOutages(flow, site, query)) == 0
 }
 
 // wasMeasured reports whether the source of flow had exchanged packets with a site of its destination

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (c *checker) checkServiceAffinity(flow *flowLog) {
 			continue
 		}
 		isShort := func(outages []history.Interval) bool { return measureLongestOutage(outages, window) < delay }
-		if outages := c.listOutages(flow, change.From.Site, lookback, isShort); isShort(outages) {
+		if outages := c.listOutages(flow, c.listPathsToSite(flow, change.From.Site, lookback), lookback, isShort); isShort(outages) {
 			c.addFlowViolation(&c.ServiceAffinity, change.Time, flow.Source, flow, fmt.Sprintf(
 				"%s from [%s] to [%s] with reason %v, but its site had been unreachable for at most %v, expected %v",
 				change.Kind, c.model.FormatPath(flow.Source, change.From), c.model.FormatPath(flow.Source, change.To),
@@ -64,11 +65,13 @@ func (c *checker) lackedPathsFor(source, id mesh.SiteID, interval history.Interv
 	return false
 }
 
-// listOutages returns, in order, the maximal parts of interval in which no permitted path of flow to site delivered.
+// listOutages returns, in order, the maximal parts of interval in which none of paths delivered.
 // Each path can only shorten them, so it disregards the remaining paths once isShort accepts them.
-func (c *checker) listOutages(flow *flowLog, site mesh.SiteID, interval history.Interval, isShort func([]history.Interval) bool) []history.Interval {
+func (c *checker) listOutages(
+	flow *flowLog, paths iter.Seq2[mesh.Path, history.Interval], interval history.Interval, isShort func([]history.Interval) bool,
+) []history.Interval {
 	outages := []history.Interval{interval}
-	for path, period := range c.listPathsToSite(flow, site, interval) {
+	for path, period := range paths {
 		// A period that is shorter than the round trip completes none.
 		if !slices.ContainsFunc(outages, period.Overlaps) ||
 			period.Length() < c.model.MeasureRoute(newAlternativeRoute(flow.Source, path), period.Start).Latency() {
