@@ -1,8 +1,6 @@
 package kernelroute
 
 import (
-	"encoding/hex"
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -19,99 +17,6 @@ import (
 // interfaces, and leads only to them. So it needs no list of guarded prefixes, and holds while the gateway is stopped.
 //
 // The rest of this package concerns the default segment, and sees the host without the interfaces and routes of the others.
-
-// SegmentLAN is a LAN of a segment other than the default one.
-type SegmentLAN struct {
-	Interface string `json:"interface"`
-	Segment   string `json:"segment"`
-	// ID is 0 while no configuration has had the segment. The LAN then passes no packet.
-	ID mesh.SegmentID `json:"id"`
-}
-
-// resolveSegmentLANs accepts nil for active and for previous. Settings that declare no LANs, as after a mistake, keep those of previous.
-func (o Options) resolveSegmentLANs(active *config.Config, previous *Guard) (lans []SegmentLAN) {
-	var previousLANs []SegmentLAN
-	if previous != nil {
-		previousLANs = previous.SegmentLANs
-	}
-	if o.LANs == nil {
-		return slices.Clone(previousLANs)
-	}
-	idByName := map[string]mesh.SegmentID{}
-	if active == nil || previous != nil && previous.Inventory.MeshID == hex.EncodeToString(active.MeshID[:]) {
-		for _, lan := range previousLANs {
-			idByName[lan.Segment] = lan.ID
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(o.SegmentByLAN)) {
-		lan := SegmentLAN{Interface: name, Segment: o.SegmentByLAN[name], ID: idByName[o.SegmentByLAN[name]]}
-		if active != nil {
-			// A restore from a backup can give an ID to another name, so the stored one counts only if active knows neither.
-			if id, _ := active.SegmentByName(lan.Segment); id != 0 || active.SegmentName(lan.ID) != "" {
-				lan.ID = id
-			}
-		}
-		lans = append(lans, lan)
-	}
-	return lans
-}
-
-// setSegmentLANs takes the interfaces of the other segments out of h. One that has the address of an uplink's port counts as an uplink.
-func (h *hostState) setSegmentLANs(lans []SegmentLAN) {
-	for _, lan := range lans {
-		if link, exists := h.findLink(lan.Interface); exists && h.isBound(link) {
-			h.boundLANNames = append(h.boundLANNames, lan.Interface)
-		} else {
-			h.segmentLANs = append(h.segmentLANs, lan)
-		}
-	}
-	h.wholeHost = h.hostReading
-	if len(h.segmentLANs) > 0 || slices.ContainsFunc(h.links, isSegmentDevice) {
-		h.hostReading = h.selectLinks(h.allRoutes, true, func(link uplink.Link) bool {
-			return !isSegmentDevice(link) && !slices.ContainsFunc(h.segmentLANs, func(lan SegmentLAN) bool { return lan.Interface == link.Name })
-		})
-		hasSegmentLink := func(nextHop rtnl.NextHop) bool {
-			return h.linkByIndex[nextHop.LinkIndex].Index != h.wholeHost.linkByIndex[nextHop.LinkIndex].Index
-		}
-		h.segmentRoutes = slices.DeleteFunc(slices.Clone(h.wholeHost.allRoutes), func(route rtnl.Route) bool {
-			return isLinkScope(route.Prefix) || !slices.ContainsFunc(route.NextHops, hasSegmentLink)
-		})
-	}
-}
-
-func isSegmentDevice(link uplink.Link) bool {
-	return strings.HasPrefix(link.Name, mesh.SegmentDevicePrefix)
-}
-
-func (r *hostReading) findLink(name string) (uplink.Link, bool) {
-	return uplink.Binding{Interface: name}.SelectLink(r.links)
-}
-
-// selectLinks returns a reading of only the links that isSelected accepts, with routes limited to their next hops.
-// isDefault retains the routes without a next hop, and those of links that are newer than r.
-func (r *hostReading) selectLinks(routes []rtnl.Route, isDefault bool, isSelected func(uplink.Link) bool) *hostReading {
-	var links []uplink.Link
-	isOmitted := make(map[int]bool)
-	for _, link := range r.links {
-		if isOmitted[link.Index] = !isSelected(link); !isOmitted[link.Index] {
-			links = append(links, link)
-		}
-	}
-	hasOmittedLink := func(nextHop rtnl.NextHop) bool {
-		omitted, isKnown := isOmitted[nextHop.LinkIndex]
-		return omitted || !isKnown && !isDefault
-	}
-	var selected []rtnl.Route
-	for _, route := range routes {
-		if slices.ContainsFunc(route.NextHops, hasOmittedLink) {
-			route.NextHops = slices.DeleteFunc(slices.Clone(route.NextHops), hasOmittedLink)
-		}
-		if len(route.NextHops) > 0 || route.Type != rtnl.RouteUnicast && isDefault {
-			selected = append(selected, route)
-		}
-	}
-	return newHostReading(links, selected, r.device.Name)
-}
 
 // segmentState is one segment on the host.
 type segmentState struct {
@@ -299,62 +204,4 @@ func (p *segmentPlanner) addExports() {
 			p.filter.SharedServiceRules = append(p.filter.SharedServiceRules, rule)
 		}
 	}
-}
-
-// extendDelivery adds the segments to the description of the default one.
-func (p *segmentPlanner) extendDelivery(delivery *Delivery) {
-	delivery.isRoutableInSegment = make(map[segmentPrefix]bool)
-	for _, segment := range p.segments {
-		if len(segment.LANs) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(segment.lans.bestRoutes)), segment.lans.isWorking) {
-			delivery.segmentErr = fmt.Errorf("no working route to a LAN of segment %q", segment.Name)
-		}
-		for _, route := range segment.lans.bestRoutes {
-			family, name := rtnl.GetFamily(route.Prefix), segment.lans.linkByIndex[route.NextHops[0].LinkIndex].Name
-			if !slices.Contains(delivery.ForwardingInterfaces[family], name) {
-				delivery.ForwardingInterfaces[family] = append(delivery.ForwardingInterfaces[family], name)
-			}
-		}
-	}
-	for service := range p.config.Services() {
-		if segment := p.findSegment(service.Segment); segment != nil && slices.Contains(service.Sites, p.site) {
-			for _, prefix := range service.Prefixes {
-				routes := segment.lans.clipRoutes(prefix)
-				delivery.isRoutableInSegment[segmentPrefix{segment.ID, prefix}] = slices.ContainsFunc(routes, segment.lans.isWorking)
-			}
-		}
-	}
-	site := p.config.Site(p.site)
-	for _, lan := range p.host.segmentLANs {
-		if delivery.SettingErr == nil && site != nil && (lan.ID == 0 || !site.ListsSegment(lan.ID)) {
-			delivery.SettingErr = fmt.Errorf("interface %s is in segment %q, which the inventory does not give this site, so it reaches no other site; "+
-				"correct the setting lan, or run 'pathmesh site set %s segments.%s.prefixes=PREFIX'", lan.Interface, lan.Segment, site.Name, lan.Segment)
-		}
-	}
-}
-
-// CheckSegments returns an error if all LANs of a segment other than the default one are down. It returns nil if d is nil.
-func (d *Delivery) CheckSegments() error {
-	if d == nil {
-		return nil
-	}
-	return d.segmentErr
-}
-
-type segmentPrefix struct {
-	segment mesh.SegmentID
-	prefix  netip.Prefix
-}
-
-// CheckSegmentPrefix is CheckPrefix for the prefix of a service in any segment.
-func (d *Delivery) CheckSegmentPrefix(segment mesh.SegmentID, prefix netip.Prefix, faults ForwardingFaults) error {
-	if d == nil || segment == mesh.DefaultSegment {
-		return d.CheckPrefix(prefix, faults)
-	}
-	if isRoutable, isKnown := d.isRoutableInSegment[segmentPrefix{segment, prefix}]; isKnown && !isRoutable {
-		return fmt.Errorf("no working route to %v", prefix)
-	}
-	if prefix.Addr().Is4() && faults.IPv4 || prefix.Addr().Is6() && faults.IPv6 {
-		return fmt.Errorf("forwarding to %v is off", prefix)
-	}
-	return nil
 }
