@@ -9,7 +9,9 @@ func (g *Gateway) YieldsToOtherMembers() bool {
 	if site.ClusterID() == 0 || !g.Config().HasOtherMember(g.Config().ListGateways(site.ID), site.ID) {
 		return false
 	}
+	g.shards.Lock()
 	status := g.prober.UplinkStatus()
+	g.shards.Unlock()
 	for index := range mesh.UplinkIndex(len(site.Uplinks)) {
 		if site.Uplink(index) != nil && !(status.Down | status.Drained).Contains(index) {
 			return false
