@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/enrollment"
@@ -35,77 +34,16 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
-// DefaultTickInterval is the default interval at which routine work is batched.
-const DefaultTickInterval = 50 * time.Millisecond
-
-// DefaultMeteredCopyBytesPerDay is the default cap on the copies and control packets that one metered uplink sends and receives.
-const DefaultMeteredCopyBytesPerDay = 100_000_000
-
-// Options configures a Gateway.
-type Options struct {
-	Site              mesh.SiteID
-	Key               config.PrivateKey
-	Genesis           *config.Config
-	Strategy          selector.Strategy
-	TickInterval      time.Duration // 0 selects DefaultTickInterval
-	IdleProbeInterval time.Duration // see probe.Options
-	// DisableRateControl stops congestion reports and rate limits. The baseline strategies never have them.
-	DisableRateControl bool
-	// DisableGrants neither requests nor issues grants, so that moves are paced by time alone. The baseline strategies never have them.
-	DisableGrants bool
-	// DisableStandby sends no copies on suspicion. The baseline strategies never do.
-	DisableStandby bool
-	// DisableRepair neither sends nor grants parity and retransmissions. The baseline strategies never do.
-	DisableRepair bool
-	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
-	DisableRedundancy bool
-	// MeteredCopyBytesPerDay caps the copies and control packets on each metered uplink.
-	// 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
-	MeteredCopyBytesPerDay int64
-	// StartDate is the wall clock at the start, or zero. It only measures for how long the gateway was stopped.
-	StartDate time.Time
-	// Seed determines all randomness but the session keys. It must differ at every start.
-	Seed [32]byte
-
-	Storage  replication.Storage
-	Executor mesh.Executor
-	// GroupMemory holds the path groups, and should outlast a crash. If it is nil, they end with the Gateway.
-	GroupMemory mesh.RuntimeMemory
-	// MaxFlows is that of flow.Options.
-	MaxFlows int
-	// HasLostState means that an earlier process may have had flows that GroupMemory lacks.
-	HasLostState bool
-	// Exactly one of Sender and Threads is set.
-	Sender  mesh.DatagramSender
-	Threads shard.Threads
-
-	// The remaining fields are optional. The callbacks must not modify the Gateway.
-	Logger      *slog.Logger
-	OnFlowEvent func(flow.Event)
-	OnEvent     func(Event)
-
-	ReadWallClock  func() time.Time          // see replication.Options
-	PrepareVersion func(next *config.Config) // see replication.Options
-
-	// A fleet query reports the release, and the driver's reasons why the gateway is not ready.
-	Release      string
-	ListProblems func() []string
-}
-
 // Gateway is the routing core of one site. It is not safe for concurrent use.
 type Gateway struct {
-	site         mesh.SiteID
-	strategy     selector.Strategy
-	tickInterval time.Duration
-	onEvent      func(Event)
+	site     mesh.SiteID
+	strategy selector.Strategy
+	onEvent  func(Event)
 
 	tuning        Tuning
-	dataPlane     mesh.DataPlane     // may be nil
-	acceptsCopies bool               // the data plane does
-	rateLimiter   mesh.RateLimiter   // the data plane, if it is one
-	standbyCopier mesh.StandbyCopier // likewise
-	lossRepairer  mesh.LossRepairer  // likewise
-	isCatchingUp  bool               // so the active policies may permit a standby that newer ones forbid (P2)
+	dataPlane     attachedDataPlane
+	acceptsCopies bool // see SetAcceptsCopies
+	isCatchingUp  bool // so the active policies may permit a standby that newer ones forbid (P2)
 
 	withdrawnServices []mesh.ServiceID
 
@@ -122,7 +60,6 @@ type Gateway struct {
 	routes     *rib.RIB
 	speaker    *announce.Speaker
 	budget     *budget.Budget
-	copyMeter  mesh.CopyMeter // the data plane, if it is one
 
 	enrollments *enrollment.Server
 
@@ -136,7 +73,6 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		site: options.Site, strategy: options.Strategy, onEvent: options.OnEvent,
 		startTime: now, planeAdvanceTime: now, tuning: options.getTuning().resolve(options.Strategy),
 	}
-	g.tickInterval = g.tuning.TickInterval
 	source := rand.NewChaCha8(options.Seed)
 	random, links := rand.New(source), (*dispatcher)(g)
 
@@ -160,7 +96,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	}
 	g.shards, err = shard.NewSet(now, shard.Options{
 		Site: options.Site, Key: options.Key, Config: active, FormerEndpoints: g.plane.SnapshotFormerEndpoints(),
-		Strategy: options.Strategy, TickInterval: g.tickInterval, IdleProbeInterval: options.IdleProbeInterval, HasGrants: !g.tuning.DisableGrants,
+		Strategy: options.Strategy, TickInterval: g.tuning.TickInterval, IdleProbeInterval: options.IdleProbeInterval, HasGrants: !g.tuning.DisableGrants,
 		Random: source, Logger: options.Logger, Core: links, Sender: options.Sender, Threads: options.Threads,
 	})
 	if err != nil {
@@ -236,7 +172,7 @@ func (g *Gateway) Config() *config.Config { return g.plane.Config() }
 func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	g.shards.GetShard(0).Receive(now, datagram)
 	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats or a new flow's record (P6).
-	if now.Sub(g.planeAdvanceTime) > 2*g.tickInterval {
+	if now.Sub(g.planeAdvanceTime) > 2*g.tuning.TickInterval {
 		g.groups.SendQueuedRecords(now)
 		g.advancePlane(now)
 	}
@@ -296,32 +232,6 @@ func (g *Gateway) SetServiceState(_ mesh.Time, service mesh.ServiceID, state mes
 		probes.SetServiceState(service, state)
 	}
 	g.recordServiceState(service, state)
-}
-
-// SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.
-// If dataPlane is a mesh.RateLimiter, it also receives rate limits. The threads of the shards call it concurrently.
-func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
-	g.dataPlane = dataPlane
-	g.SetCountersStale(false)
-	g.attachRateLimiter(dataPlane)
-	g.standbyCopier, _ = dataPlane.(mesh.StandbyCopier)
-	g.applyStandby()
-	g.lossRepairer, _ = dataPlane.(mesh.LossRepairer)
-	g.applyRepair()
-	g.copyMeter, _ = dataPlane.(mesh.CopyMeter)
-}
-
-// SetCountersStale sets whether the data plane's counters stand still. The gateway then measures with its probes alone.
-// Standbys, rate limits and repair continue, because a data plane is likeliest to be late during a failover, which needs them.
-func (g *Gateway) SetCountersStale(isStale bool) {
-	counters := g.dataPlane
-	if isStale {
-		counters = nil
-	}
-	for probes := range g.shards.Probes {
-		probes.SetDataPlane(counters)
-	}
-	g.capacities.SetDataPlane(counters)
 }
 
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {

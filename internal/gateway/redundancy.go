@@ -14,18 +14,6 @@ func (g *Gateway) SetAcceptsCopies(acceptsCopies bool) {
 	g.steering.SetAcceptsCopies(acceptsCopies && !g.tuning.DisableRedundancy)
 }
 
-// applyStandby gives the data plane the standbys if it is a mesh.StandbyCopier and the tuning has them, and otherwise ends them.
-func (g *Gateway) applyStandby() {
-	copier := g.standbyCopier
-	if retainer, isRetainer := copier.(mesh.PacketRetainer); isRetainer {
-		retainer.SetRetention(!g.tuning.DisableStandby)
-	}
-	if g.tuning.DisableStandby || g.isCatchingUp {
-		copier = nil
-	}
-	g.shards.SetStandbyCopier(copier)
-}
-
 // chargeBudget charges the copies and the control packets on metered uplinks since the previous tick. The shards must be locked.
 func (g *Gateway) chargeBudget(now mesh.Time) {
 	uplinks, status, hasUnmeteredUplink := g.prober.Site().Uplinks, g.prober.UplinkStatus(), false
@@ -48,10 +36,10 @@ func (g *Gateway) chargeBudget(now mesh.Time) {
 }
 
 func (g *Gateway) takeCopyBytes(uplink mesh.UplinkIndex) int64 {
-	if g.copyMeter != nil {
-		return g.copyMeter.TakeCopyBytes(uplink)
+	if g.dataPlane.copyMeter != nil {
+		return g.dataPlane.copyMeter.TakeCopyBytes(uplink)
 	}
 	const directionCount, bitsPerByte = 2, 8
 	rate := g.flows.UplinkCopyRate(uplink) + g.shards.GetStandbyRate(uplink)
-	return int64(directionCount * copyOverheadFactor * float64(rate) / bitsPerByte * g.tickInterval.Seconds())
+	return int64(directionCount * copyOverheadFactor * float64(rate) / bitsPerByte * g.tuning.TickInterval.Seconds())
 }

@@ -43,8 +43,7 @@ func (g *Gateway) SetTuning(now mesh.Time, next Tuning) {
 	}
 	g.shards.Lock()
 	defer g.shards.Unlock()
-	g.tickInterval = g.tuning.TickInterval
-	g.shards.SetTuning(now, g.tickInterval, g.tuning.IdleProbeInterval, !g.tuning.DisableGrants)
+	g.shards.SetTuning(now, g.tuning.TickInterval, g.tuning.IdleProbeInterval, !g.tuning.DisableGrants)
 	g.budget.SetBytesPerDay(g.tuning.MeteredCopyBytesPerDay)
 	g.SetAcceptsCopies(g.acceptsCopies)
 	if g.tuning.DisableRateControl != previous.DisableRateControl {
@@ -56,7 +55,7 @@ func (g *Gateway) SetTuning(now mesh.Time, next Tuning) {
 	if g.tuning.DisableRepair != previous.DisableRepair {
 		g.applyRepair()
 	}
-	if g.tuning.DisableGrants != previous.DisableGrants || g.tickInterval != previous.TickInterval {
+	if g.tuning.DisableGrants != previous.DisableGrants || g.tuning.TickInterval != previous.TickInterval {
 		g.steering.SetGrantHolder(g.newGrantHolder())
 	}
 }
@@ -66,5 +65,5 @@ func (g *Gateway) newGrantHolder() *grant.Holder {
 	if g.tuning.DisableGrants {
 		return nil
 	}
-	return grant.NewHolder(g.transport, g.Config(), g.tickInterval)
+	return grant.NewHolder(g.transport, g.Config(), g.tuning.TickInterval)
 }

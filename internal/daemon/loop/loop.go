@@ -10,19 +10,10 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/sys/clock"
-)
-
-// After a wake-up that has stopped busy shards, the core pauses for shardTimeRatio times as long as it did, but at most
-// for maxCorePause. A burst of events would otherwise keep them stopped, so that they ran one at a time.
-const (
-	shardTimeRatio = 4
-	maxCorePause   = 30 * time.Millisecond
 )
 
 // ErrStopped is returned by Call when the loop stops before running the task.
@@ -45,8 +36,7 @@ type Loop struct {
 
 	// wakeupMutex is held during a wake-up, and is locked before mutex. It also guards the poller's timer.
 	wakeupMutex sync.Mutex
-	// runWakeup runs the queued tasks and then callerTask, which may be nil. It is nil outside Run.
-	runWakeup func(quietTime mesh.Time, callerTask Task)
+	driver      *driver // nil outside Run
 
 	mutex       sync.Mutex
 	queuedTasks []Task
@@ -133,10 +123,10 @@ func (l *Loop) tryRunWakeup(task Task) bool {
 	}
 	defer l.wakeupMutex.Unlock()
 	defer crashOnPanic()
-	if l.runWakeup == nil {
+	if l.driver == nil {
 		return false
 	}
-	l.runWakeup(0, task)
+	l.driver.runWakeup(0, task)
 	return true
 }
 
@@ -150,59 +140,26 @@ func crashOnPanic() {
 
 // Run drives g until ctx is done. It may be called once.
 func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) error {
-	isRunning := true
+	d := &driver{loop: l, gateway: g, network: network, receive: g.Receive}
 	stopWatching := context.AfterFunc(ctx, func() {
-		l.Post(func(mesh.Time, *gateway.Gateway) { isRunning = false })
+		l.Post(func(mesh.Time, *gateway.Gateway) { d.isDone = true })
 	})
 	defer stopWatching()
-
-	var tasks []Task
-	receive := g.Receive
-	var timerErr error
-	var resumeTime mesh.Time
-	runWakeup := func(quietTime mesh.Time, callerTask Task) {
-		time.Sleep(resumeTime.Sub(clock.Read()))
-		g.Shards().BeginWakeup(clock.Read)
-		// Tasks are taken before the clock is read. Wherever the process is paused,
-		// a request is therefore never decided at a time before it was made.
-		tasks = l.takeTasks(tasks)
-		if callerTask != nil {
-			tasks = append(tasks, callerTask)
-		}
-		now := receiveDatagrams(network, quietTime, receive, func(now mesh.Time) {
-			for _, task := range tasks {
-				task(now, g)
-			}
-		})
-		g.Advance(now)
-		network.Flush()
-		for flush := range l.flushSubscribers.all {
-			flush(now, g)
-		}
-		if stopDuration := g.Shards().EndWakeup(); stopDuration > 0 {
-			resumeTime = clock.Read().Add(min(shardTimeRatio*stopDuration, maxCorePause))
-		}
-		network.Flush()
-		if err := l.poller.setDeadline(g.NextDeadline()); err != nil {
-			timerErr, isRunning = err, false
-			l.poller.sendSignal()
-		}
-	}
-	l.setWakeupFunction(runWakeup)
+	l.setDriver(d)
 	err := l.poller.run(func() (isDone bool) {
 		l.wakeupMutex.Lock()
 		defer l.wakeupMutex.Unlock()
-		runWakeup(l.poller.consumeEvents(), nil)
-		return !isRunning
+		d.runWakeup(l.poller.consumeEvents(), nil)
+		return d.isDone
 	})
-	l.setWakeupFunction(nil)
-	return errors.Join(err, timerErr)
+	l.setDriver(nil)
+	return errors.Join(err, d.timerErr)
 }
 
-func (l *Loop) setWakeupFunction(runWakeup func(quietTime mesh.Time, callerTask Task)) {
+func (l *Loop) setDriver(d *driver) {
 	l.wakeupMutex.Lock()
 	defer l.wakeupMutex.Unlock()
-	l.runWakeup = runWakeup
+	l.driver = d
 }
 
 // takeTasks returns the queued tasks, and reuses the memory of completedTasks for the queue.

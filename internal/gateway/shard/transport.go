@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Transport is the core's view of the transports of all shards. Each method calls its namesake of transport.Transport.
@@ -178,4 +179,35 @@ func (t *Transport) AdoptSessions(now mesh.Time, sessions []transport.ExportedSe
 func (t *Transport) CountArrivedFragments(site mesh.SiteID) (count int) {
 	t.getSet().readShard(site, func(shard *Shard) { count = shard.transport.CountArrivedFragments(site) })
 	return count
+}
+
+// SealEndpointProbes returns the probes by their tunnels.
+func (t *Transport) SealEndpointProbes(
+	now mesh.Time, site mesh.SiteID, uplink mesh.UplinkIndex, source netip.AddrPort,
+) (probes map[mesh.Path]mesh.Datagram) {
+	t.getSet().readShard(site, func(shard *Shard) { probes = shard.transport.SealEndpointProbes(now, site, uplink, source) })
+	return probes
+}
+
+// OpenEndpointEcho takes a packet whose header names site as its sender.
+func (t *Transport) OpenEndpointEcho(site mesh.SiteID, packet []byte) (probe wire.EndpointProbe, ok bool) {
+	t.getSet().readShard(site, func(shard *Shard) { probe, ok = shard.transport.OpenEndpointEcho(packet) })
+	return probe, ok
+}
+
+// FindUnknownSender returns the result of any shard that has one, and prefers a sender of this mesh.
+func (t *Transport) FindUnknownSender(now mesh.Time) (found mesh.UnknownSender) {
+	for shard := range t.getSet().lockEach {
+		if sender := shard.transport.FindUnknownSender(now); found.Site == 0 || sender.IsOfMesh {
+			found = sender
+		}
+	}
+	return found
+}
+
+// SetTrialUplink calls transport.Transport.SetTrialUplink in each shard.
+func (s *Set) SetTrialUplink(now mesh.Time, trial config.Uplink, indexes mesh.UplinkSet) {
+	for shard := range s.lockEach {
+		shard.transport.SetTrialUplink(now, trial, indexes)
+	}
 }
