@@ -46,6 +46,7 @@ type Gateway struct {
 	isCatchingUp  bool // so the active policies may permit a standby that newer ones forbid (P2)
 
 	withdrawnServices []mesh.ServiceID
+	unusableUplinks   mesh.UplinkSet // down or drained at the latest tick
 
 	queries    *query.Service
 	plane      *replication.Plane
@@ -185,6 +186,8 @@ func (g *Gateway) Advance(now mesh.Time) {
 	if isTick := g.shards.StartStep(now); isTick || g.steering.HasWork(now) {
 		g.shards.Lock()
 		if isTick {
+			status := g.prober.UplinkStatus()
+			g.unusableUplinks = status.Down | status.Drained
 			g.chargeBudget(now)
 			g.steering.Tick(now)
 		}

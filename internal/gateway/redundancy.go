@@ -16,9 +16,9 @@ func (g *Gateway) SetAcceptsCopies(acceptsCopies bool) {
 
 // chargeBudget charges the copies and the control packets on metered uplinks since the previous tick. The shards must be locked.
 func (g *Gateway) chargeBudget(now mesh.Time) {
-	uplinks, status, hasUnmeteredUplink := g.prober.Site().Uplinks, g.prober.UplinkStatus(), false
+	uplinks, hasUnmeteredUplink := g.prober.Site().Uplinks, false
 	for index := range mesh.UplinkIndex(len(uplinks)) {
-		isUsable := !uplinks[index].IsVacant() && !(status.Down | status.Drained).Contains(index)
+		isUsable := !uplinks[index].IsVacant() && !g.unusableUplinks.Contains(index)
 		hasUnmeteredUplink = hasUnmeteredUplink || isUsable && !uplinks[index].Metered
 	}
 	controlBytes := g.shards.TakeControlBytes()
