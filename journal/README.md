@@ -65,6 +65,7 @@ with which a model found the bug, and which the repository does not keep. The en
 - [A hub with 3,000 peers](hub-load.md)
 - [Overloaded hubs](hub-overload.md)
 - [The threads of a real hub](hub-threads.md)
+- [Late hosts and late counters during a failover](late-counters.md)
 - [1.4 million flows of the Flow API](many-flows.md)
 - [The cost of a wake-up](wake-up-cost.md)
 - [The transport's cost per packet and per first contact](transport-cost.md)

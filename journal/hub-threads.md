@@ -94,3 +94,36 @@ The profile of another data center ruled out the core, which used a third of a C
 
 The third was inferred from the code and those totals; no profile has the time of each shard. The simulator hid it, because `--hub-load` lowered the first sharded ID in proportion.
 The changes were not measured alone.
+
+## The lab took the hub's cores
+
+On [500 machines](full-size-runs.md), `dc-midwest` had a backlog of 644 ms at 1.7 of its 4 cores, which suggested a serial bottleneck in the gateway. It was not one.
+
+| Evidence | Finding |
+|---|---|
+| The kernel's account of that hub during the split | It computed for 168% of a core and waited for one for 179%. The first run's history shows the same in every 100 ms after the split healed |
+| A profile of the hub's machine in `main-job-busy` | A third of it was idle. The lab's other threads need 1.5 cores and avoid the three CPUs of the emulator's shards, so they ran on the hub's four |
+| The times of the first violations of P6 | 2.0 to 2.3 s, in a run in which the lab recorded an event 1.8 s late. In `main-job-busy` that was 3.5 s |
+| `combined-faults --simulate --scale 0.04 --hub-load 3000 --seed 2` with `--cpu-speed` 1, 0.5, 0.3 and 0.22 | Backlogs of 14, 118, 230 and 439 ms, and no violation of P5 or P6. At 0.22 one flow waited 3.1 s for its decision |
+| The hub benchmark at 60,000 new flows a second | The core stopped the shards for 2% of the time, and 11% during a trunk failure |
+
+So saturated shards do not delay a binding beyond P6, and the locks were left alone. What was late was the way from the core to the lab's record.
+
+| Change | Gain |
+|---|---|
+| A hub that is alone on its host outranks the lab's other threads, and a second goroutine decodes its events (`2c13d42c`) | Not measured alone |
+| A command that waited for the client's backlog kept the stream's later counter reports unread. After 500 ms the hub ended every standby and rate limit, in the middle of the failover. Reports are now read on, stale counters end only the measurements, and standbys overtake events (`5c4e13c0`) | Found by reading. `TestStreamReadsOnWhileItsCommandsWait`, `TestStandbyOutlastsLateCounters` |
+| A batch is bounded by its records, its acknowledgements wake each shard once, and the core does not pause while bindings wait (`9b6f8d4a`) | By the profile, 8% of the core's thread. A batch of full updates had taken 0.85 s in the simulator |
+
+With those, on 90 machines (`025ef7e9`), the hub's events were up to 1.3 s late after the busiest trunk failed, but a step of its modelled data plane took 6.3 s. That one goroutine had all of this to do:
+
+| Share of the lab's CPU time on that machine | Change |
+|--:|---|
+| 18% | Receiving and sorting a schedule for each flow that moved. Senders now send one for each path in a response (`670d2b77`) |
+| 12% | Evaluating the repair of every flow ten times a second. A real hub's plane now samples 8 flows of each of 1,000 paths (`670d2b77`) |
+| 14% | Applying each flow's standby and move. That remains, about 3.7 s for one failure, but the counters no longer wait for it (`bbb8c38d`) |
+
+A few of those machines stalled for up to 21 s, and their branches refused most of the run's 37,700 flows. Host 0 then had no verdict after seven minutes, because each refusal traced every relayed path through 750,000 disturbances.
+The checker now first drops the periods in which a host on the path lost packets (`3d9730a9`). With that run's disturbances and 2,980 made-up refusals, the checks took 3.9 s of CPU time instead of 23.5, and the report was identical.
+
+**What stands in the way:** the lab's model of a hub's data plane is serial, and takes seconds to follow 475,000 flows. Its lag is a disturbance, so it can leave checks undecided. Dividing the plane by remote site would end that.

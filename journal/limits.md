@@ -25,6 +25,19 @@ The other rows precede the mailbox below. The core's thread is the limit, at 3.4
 | The updates that follow a handshake held only one path's groups | The last takes the others' (`a74c905a`) | 38 late bindings instead of 155 in a simulated restart with one core at a hub load of 4,000 |
 | A restarted hub defers its contact with further peers | Not for peers that it has flows to | None; not committed |
 
+### 200,000 new flows a second
+
+`-bench 'Hub///churn$' -hub.cores 8 -hub.flow-rate 68` offers 204,000 a second from 3,000 peers. An idle virtual AMD EPYC, three alternating runs each:
+
+| Commit | Recorded in a second | p99 of a binding, ms | Later than P6 allows |
+|---|--:|--:|--:|
+| `9412f11a` | 119,700 to 133,400 | 3,284 to 3,633 | 756,000 to 796,000 |
+| `5c4e13c0` | 199,900 to 200,200 | 254 to 279 | 0 |
+
+The changes were not timed apart. By the profiles, the core's thread had spent 13% on tombstones (`95837f34`), 10% on the users of routes (`95837f34`, `7d7fd9d3`), 8% on waking a shard for each acknowledgement (`9b6f8d4a`),
+and 3% on the arrays of events (`7d7fd9d3`). It is still the limit, at 85% to 90% of a core. The encoding of the events follows at 64% to 74%.
+The benchmark had also counted the listing of existing flows as late bindings, which made `busy-trunk-failure` seem to break P6 (`e1ff03a8`).
+
 ## Peers
 
 Simulated `peering-failure`, seed 2, with [the corrected hub load](simulated-cpu.md#the-hub-load-was-a-poor-model):
@@ -50,4 +63,19 @@ The hub used 97% of a core, and a branch 550 kbit/s. Neither load was raised unt
 ## The simulator and the branch
 
 Both profiles are flat. Storing only the limits and samples that a path needs (`065cf29b`) saves about 15% of a simulation's heap, and a hash table for paths (`cd8a359a`) about 5% of its CPU time, both by profiles.
-A real branch among 55 processes uses 1.05% of a core. A quarter of that is the data plane's reports of counters through the API, which is the next thing to batch.
+
+A real branch misses its target of 0.7% of a core. With 162 processes on an idle virtual AMD EPYC, under one edit a second and a trunk failure, it uses 1.2% to 1.4% in `main-job` and 3.6% to 3.8% in `main-job-busy` (`513dcd67`, three runs).
+`9412f11a` used 1.2% to 1.7% and 3.5% to 4.6% between those runs, so nothing was gained. These are the shares of 46 branches' samples without a fault:
+
+| Work | `main-job` | `main-job-busy` |
+|---|--:|--:|
+| The tick: data samples, probes and the review of paths | 24% | 30% |
+| Receiving and sending packets | 22% | 22% |
+| Installing one version a second: a signature, and three synchronous writes | 12% | 6% |
+| The runtime's scheduler, and its monitor thread, which those writes wake | 18% | 10% |
+| Reading and decoding requests, mostly reports of counters | 9% | 9% |
+| Opening and closing flows, and sending their events | 4% | 11% |
+
+**What stands in the way:** the profile is flat below these rows. A traced tick took about 300 µs, of which its 13 system calls took under a third, and the rest is [cold caches](wake-up-cost.md). Twenty ticks a second are thus 0.6% of a core by themselves.
+A longer tick would lengthen every recovery by half of the difference, and a decoder written for the reports would save 4%. Neither was built.
+In runs on many machines the branches get five of eight CPUs instead of four (`235561c9`), because the emulator's three were nine tenths idle.

@@ -1380,7 +1380,8 @@ func (x *FlowCopies) GetIncrements() *CopyCounters {
 
 // One reading of an external data plane's packet counters, from which the gateway learns
 // loss and delay. Report every 100 ms, even if no path changed: the gateway ignores the
-// counters while the latest reading is older than 500 ms. The first stream that reports is
+// counters while the latest reading is older than 500 ms, but its rate limits, standbys and
+// repair still apply. The first stream that reports is
 // the data plane until it ends. It cannot report while the built-in forwarder is enabled.
 type ReportCountersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2051,7 +2052,8 @@ type StreamFlowsResponse struct {
 	// The version in use when the stream started, then every version applied.
 	// A gateway reports none while it is catching up or provisional.
 	Versions []*AppliedVersion `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
-	// Only for the stream that reports counters.
+	// Only for the stream that reports counters. Like the next three fields, it may precede
+	// earlier events, and so name a path before any flow has it.
 	Padding []*PaddingRequest `protobuf:"bytes,4,rep,name=padding,proto3" json:"padding,omitempty"`
 	// Only for the stream that reports counters, in the order in which they took effect.
 	RateLimits []*PathRateLimits `protobuf:"bytes,5,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
