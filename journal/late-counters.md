@@ -54,4 +54,4 @@ The simulations of these variants at 3,000 gateways timed out.
 - A hub learns of a silence from the next report, which adds 50 ms on average, and the report's transit. In the trace of one simulation the suspicion came 88 ms after the last packet instead of 30. So with an external data plane the median cannot reach 80 ms.
   The reports already take 5% of the CPU time of a hub and about a tenth of that of a branch, so their interval was not shortened. The built-in forwarder is read directly.
 - At 160 gateways the narrower trunk is still overloaded for about a second in most runs.
-- The simulator has no option for reported counters, so no scenario in the tests covers them. `TestLateCountersDoNotOverloadATrunk` covers the ramp alone.
+- The simulator has no option for reported counters, so no scenario in the tests covers them. Unit tests cover the ramp and the estimator alone.

@@ -42,7 +42,6 @@ func TestFailoverDividesLoadBetweenASmallAndALargeTrunk(t *testing.T) {
 	}
 }
 
-// A hub's data plane is busiest just after a failure. Without its counters the queues seemed to be empty, however much load arrived.
 func TestLateCountersDoNotOverloadATrunk(t *testing.T) {
 	for _, readInterval := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 450 * time.Millisecond} {
 		n := newNetwork(t, 4, computeSteepDelay, [2]units.Rate{45 * units.Mbit, 170 * units.Mbit})
