@@ -30,7 +30,7 @@ func (w *overloadWatch) addReport(now mesh.Time, report *wire.CongestionReport) 
 // announceOverloadEnd calls Options.OnOverloadEnd if its value has changed. Reports also end when an experiment finds the loss to be random.
 func (c *Controller) announceOverloadEnd(now mesh.Time, state *pathState) {
 	watch, verdictTime := &state.overload, max(state.limiter.verdictTime, state.detector.rejected.time)
-	isRandom := state.detector.toleratedLoss > 0 || verdictTime != 0 && now.Sub(verdictTime) <= mesh.MaxMeasurementAge
+	isRandom := verdictTime != 0 && now.Sub(verdictTime) < mesh.MaxMeasurementAge // An older verdict must not decide a path (P4).
 	var expiryTime mesh.Time
 	if watch.lossTime != 0 && now > watch.overdueTime && !isRandom {
 		expiryTime = watch.lossTime.Add(overloadMemory)

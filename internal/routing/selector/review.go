@@ -81,9 +81,9 @@ func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 }
 
 // hasOnlyPastLoss reports whether flows that are not critical would leave current only for the loss of an overload that has ended.
-// The flows that have left made room for the others, which together would overload the next link.
+// The flows that have left made room for the others, which together would overload the next link. A metered or relayed path is left anyway.
 func hasOnlyPastLoss(current *Candidate, flowPolicy *policy.Policy, cause mesh.Reason) bool {
-	return current.Estimate.HasOverloadEnded && !flowPolicy.IsCritical() &&
+	return current.Estimate.HasOverloadEnded && !flowPolicy.IsCritical() && !current.isFallback() &&
 		(cause == noCause || cause == mesh.ReasonSLABreach && meetsDelayLimits(&flowPolicy.SLA, &current.Estimate.Mean))
 }
 

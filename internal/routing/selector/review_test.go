@@ -210,3 +210,11 @@ func TestOnlyCriticalFlowsLeaveTheLossOfAnOverloadThatHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestFlowsReturnFromCellularAfterItsOverload(t *testing.T) {
+	current := newPath(lte, 30)
+	current.Estimate.HasOverloadEnded = true
+	group := newGroup(bulk, time.Second, paths{current, newPath(isp, 40)})
+	group.IsReviewDue = true
+	expectOutcome(t, "return", newPlanner().Review(now, group), outcome{reason: mesh.ReasonLowerCost, target: isp})
+}
