@@ -122,7 +122,7 @@ At `a7bce1ad`, 17 of the seeds 2000001 to 2000600 had a violation, and so had 20
 | 32, 368, 609 | `availability` | After a reboot, a tuple waited for a site that fell silent during the wait, or was overloaded | `service_affinity` demands that. The check now allows it |
 | 32, 318, 599 | `routes` | See [the spread of routes](route-spread.md) | |
 
-## Seeds from 3000000 and 4000000
+## Seeds from 3000000
 
 These ran on builds that changed every few minutes. Each fix has a test that fails without it, and that needs no seed.
 
@@ -144,3 +144,4 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 4000317 | `availability` | A gateway was paused in its first 35 s and then restarted, so its tuples still waited for a silent site | Fixed in the checker |
 | 3000569 | `service_affinity` | A relayed path outlasted the tunnels by 0.43 s, unnoticed | Open: [bug 1020](bug-1020-brief-relayed-path.md) |
 | 4000368 | P5 | The network held two notices of standbys for 14 s, and the receiver had forgotten the newer ones after 10 s | Fixed: it remembers them for a dwell time |
+| 5000051 | P2, `permitted_path` | After a lost disk, the only site that answered held an obsolete binding, on a path that an edit had forbidden | Open: [bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md) |

@@ -118,3 +118,25 @@ func TestSecondRebootReturnsATupleToItsNewerGroup(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 801, checkSecondReboot(t, false))
 }
+
+// The site that the flow has left missed the close, and the present one is dead. The owner sees the
+// same as in TestRebootKeepsATupleOnAPathThatAnEditHasForbidden, where P5 demands the forbidden path.
+func TestRebootIsExpectedToReturnATupleToAnObsoleteBindingOnAForbiddenPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	obsolete := f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path
+	former := f.Nodes[obsolete.Site-1]
+	setCutOff(former, true)
+	current := f.Nodes[f.runUntilMove(10*time.Second).Decision.Path.Site-1]
+	f.applyEdit("update policy default transports=[broadband,cellular]")
+	setCutOff(current, true)
+	f.owner.Reboot(t)
+	setCutOff(former, false)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(6 * time.Second)
+	var violation error
+	if decision := f.getInfo(id).Decision; decision.Path == obsolete {
+		violation = fmt.Errorf("the flow is on %+v under version %d, expected a decision under version 2", decision.Path, decision.Version)
+	}
+	knownbug.ExpectFailure(t, 1021, violation)
+}
