@@ -178,3 +178,54 @@ No other family is above 1.02. The model of hub load changed between the two, so
 **The regression in `herd` is not gone.** That family was at 0.56 to 0.72 after the changes to [rate control](herding.md), and is at 2.04 again after later changes of timing. The new baseline no longer shows it.
 
 Builds A to J are development builds after release 0.2, whose changes the history combines in `5ccd30b`.
+
+## A fourth attempt
+
+Shares of the avoidable time at `9412f11a`: simulated, 23 families of equal weight, 40 gateways, `--hub-load 3000`, three or four tuning seeds.
+
+| The flow was | Critical | All |
+|---|--:|--:|
+| In the first second of a dead path; of loss; of latency or jitter | 20%; 20%; 10% | 18%; 13%; 5% |
+| Free to move after that | 8% | 11% |
+| Within a dwell time, or moved onto a bad path | 13% | 17% |
+| Placed on a path beyond its latency limit; with loss | 10%; 7% | 10%; 4% |
+| Under a rate limit | 0 | 16% |
+| Waiting to open | 11% | 6% |
+
+| Change, alone | Result | Kept |
+|---|---|---|
+| [Limits rise by the headroom, and flows stay after an overload](herding.md#the-root-cause-of-that-regression) | Halves the time of a network whose trunk fills | Yes |
+| Flows of priority 4 to 7 leave for a metered uplink without the wait for a queue (`44246351`). Their times on a dead path had two modes, at 0.25 and 1.8 s, and the second was that wait | 0.875 of the time of all flows on 18 runs of six families, and 0.93 of that without any wait on a silent local uplink. Metered data rose by about 1% with each. Measured without the next condition | For paths with up to 2 Mbit/s. A transfer must not go there for a queue |
+
+On three reporting seeds of the 18 families that release 0.3 has, without hub load, the scores at `60a327f5` are **0.43 of that release's for all flows, and 0.59 for critical ones**. They were 0.46 and 0.63, so the target of a third is missed.
+Worse than 0.3 are `bufferbloat` (1.41) and `bursty-trunk-loss` (1.05) in critical time, and `dark-datacenter` (1.03 and 1.01). `excess-demand` is at 0.98, and its one seed with transfers has an `elastic_goodput_ratio` of 0.77 for a target of 0.8.
+Copies and repair are 13% of the bytes, and 21% in the worst family. No run had a violation.
+
+### What stands in the way
+
+- **The first second is half of the critical time.** A site with one wired line has no copies until a fault shows, and loss needs tens of packets to show. A third of release 0.3's score is 0.57 of today's, so nearly all of the rest would have to go.
+- **Limits that only a relayed path meets, by a few percent.** Of 51 such flows in five runs, 31 had a single path that met the limit. For 36, none of up to four listed paths was more than 3% under it. A search asks a few relays and backs off, and its estimates are not that exact.
+- **Experiments on random loss** are 70% to 80% of the time of all flows in `light-trunk-loss` and `futile-degradation`. Only a cut tells a policer from a lossy line, and repair needs the same verdict.
+- **`bufferbloat`:** a modelled transfer offers 261 Mbit/s to a line of 55 from its first packet, and fills its buffer of 305 ms in 80 ms. That is less than one step of rate control, and the calls on that line then wait for about a second.
+  Only a limit that precedes the transfer could prevent it, and the inventory states no download rate to set it to.
+- **`excess-demand`:** 72% of its time is rate limits while the demand exceeds every trunk. The metric calls that avoidable because it assumes empty queues. Limits that hold a queue short must also leave some of the link unused, which costs the transfers.
+
+### The other conditions
+
+Simulated at `145b97d6`, scale 0.03, `--hub-load 3000`, one run each, no violation. Release 0.3 ran with its own lab.
+
+| | Release 0.3 | Now |
+|---|---|---|
+| `main-job`, seeds 101, 103 and 105: avoidable %, all flows | 1.54, 0.95, 2.71 | 0.20, 0.11, 1.19 |
+| Critical flows | 0.086, 0.052, 0.065 | 0.038, 0.042, 0.047 |
+| `herd`, seeds 101 and 103: overload in s | 35.4, 21.2 | 12.0, 2.6 |
+| Its swing in % | 12.6, 10.8 | **23.8**, 9.0 |
+| `herd-small-flows`: overload in s | 18.9, 3.6 | 2.6, 1.2 |
+| Its swing in % | 3.8, 6.3 | 2.4, 2.4 |
+| A healthy day (`veltora`), seeds 101 and 103: moves | 3, 1 | 1, 0 |
+| Data on metered uplinks, MB | 0.10, 0 | **0.85**, 0 |
+| Probes on an idle metered uplink, GB a month | 0.55, 0.42 | 0.47, 0.37 |
+| Control traffic of a branch, kbit/s | 162, 162 | 144, 142 |
+| CPU of a branch; of the mean hub, % | 0.70, 0.68; 46.8, 45.9 | 0.64, 0.64; 46.5, 45.9 |
+
+The swing of seed 101 remains; [herding](herding.md#the-swing-of-the-scenario) has its cause on another seed. The metered data of that seed's healthy day is under a megabyte in a minute for 101 sites, and its source was not looked for.

@@ -166,6 +166,9 @@ A burst continues until its result arrives, which takes 400 ms or more on these 
 | **At most 24 probes of bursts in a round trip** | 422 / 915 |
 
 Both are in `8c3cad31`. On 20 runs of five families with loss they changed the avoidable time by factors of 0.98 for critical flows and 1.02 for all, which is noise.
+At 3,000 gateways, seed 102, the traffic fell from 310 / 926 to **284 / 835**, so the mean meets its target and the p99 misses by 4%.
+The 1% are presumably in the degraded region, where all 40 peers are slow and lossy. Before the change, the steady excess had no large part: tests with their replies, bursts and faster probes were a quarter each, and repair grants a tenth.
 
 In `cellular-rush` at scale 0.02 the search still collapses a trunk, as in release 0.3 (8.5% and 8.6% of avoidable time on seed 2). The trunk has 4.4 Mbit/s and loses 60%, so every path across it is always under test.
 Those tests are about 4 Mbit/s in each direction, and critical flows about 2.7, so no rate limit can end the loss. The tests would have to fall to a third while flows have no working path, and each of them serves a deadline of 3 s.
+At 3,000 gateways, seed 102, that trunk does not collapse, but is overloaded for 38 s: 3.4% of avoidable time, and 2.9% for critical flows.

@@ -134,6 +134,9 @@ A share of 0.97 fails the package's tests with a policer. From 0.75 to 0.9, the 
 | A faster release after a short congestion | No gain: nearly every congestion had had another within 30 s |
 | No experiment for loss under 2.5% | Repair needs its verdict before it adds parity |
 
+The family without hub load now has 0.18 of the time that it had at `9412f11a`, but mostly because seed 4 no longer overloads a trunk. With hub load it does, and is unchanged.
+The hub's outbound direction there never had reports for half of its load, so it saw no headroom. A quarter as the threshold gained nothing on eight seeds (1.93% against 1.80%). That 1.80% is of `60a327f5`, so the gain of both changes is between a third and a half.
+
 ### The swing of the scenario
 
 In `herd` at scale 0.03, seed 2, both remaining trunks are 98% full. The large one overflows by 1.5%, 16 groups yield within 0.4 s, and the small one gets 25% too much. Its loss then drove out all of its flows, as above.
