@@ -33,3 +33,15 @@ func TestOnlyALastingOverloadDiscardsLateMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadOutlastsTheDiscardThatEmptiesTheSocket(t *testing.T) {
+	const discardTime, arrivalTime = mesh.Time(time.Hour), mesh.Time(time.Minute)
+	for elapsedTime, expectedDiscard := range map[time.Duration]bool{overloadMemory - 1: true, overloadMemory: false} {
+		queue := standingQueue{busyTime: minOverloadTime}
+		queue.shouldDiscard(discardTime, arrivalTime)
+		queue.countBatch(time.Millisecond, true)
+		if isDiscarded := queue.shouldDiscard(discardTime.Add(elapsedTime), arrivalTime); isDiscarded != expectedDiscard {
+			t.Errorf("after %v: discard is %v, expected %v", elapsedTime, isDiscarded, expectedDiscard)
+		}
+	}
+}
