@@ -21,7 +21,12 @@ An earlier series had shown 123,000 of 130,000, on Xeon cores that were just fas
 
 Critical packets have sockets of their own, so a flood of others discards none of them. The sender sees the discards as loss of the path, as it did an overflow of the buffer.
 
-RESULTS
+With the discards, one run had 53,000 answers of 130,000 and 56,000 of 300,000, with medians of 169 and 301 ms, against 430 to 700 ms before. It also had only 61,000 of 65,000:
+that rate is just above what these two cores sustain, and the buffer had absorbed the excess of a run of 3 s.
+
+The discards can empty the socket, which ended the overload and let the queue grow again. Remembering it for a second lowered the 99th percentile from 301 and 381 ms to 239 and 263 (one Xeon core).
+The rate varied too much to tell: 44,000 and 57,000 against 46,000 and 36,000. By its size, the flooding host's own backlog in the sending forwarder explains about 100 ms of the rest.
+[Performance](../docs/performance.md#many-flows) has the current figures.
 
 ## What stands in the way
 

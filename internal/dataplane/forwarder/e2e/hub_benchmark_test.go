@@ -56,6 +56,7 @@ func startHubMesh(b *testing.B, branchCount int, capacity units.Rate) *hubMesh {
 	// The branches have only the uplink that wireguard-go uses.
 	editInventory := func(inventory *config.InventorySpec) {
 		setCapacities(capacity)(inventory)
+		inventory.AddressSpace[0] = netip.MustParsePrefix("10.0.0.0/9") // The guard would drop the packets of wireGuardSubnet.
 		for index := clientSite - 1; index < len(inventory.Sites); index++ {
 			inventory.Sites[index].Uplinks = inventory.Sites[index].Uplinks[:1]
 		}
