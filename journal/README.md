@@ -65,8 +65,6 @@ with which a model found the bug, and which the repository does not keep. The en
 - [A hub with 3,000 peers](hub-load.md)
 - [Overloaded hubs](hub-overload.md)
 - [The threads of a real hub](hub-threads.md)
-- [Late hosts and late counters during a failover](late-counters.md)
-- [1.4 million flows of the Flow API](many-flows.md)
 - [The cost of a wake-up](wake-up-cost.md)
 - [The transport's cost per packet and per first contact](transport-cost.md)
 - [Arrival times from kernel timestamps](packet-timestamps.md)
@@ -74,6 +72,8 @@ with which a model found the bug, and which the repository does not keep. The en
 - [Growth in the soak](resource-growth.md)
 - [Reaching 3,000 and 10,000 processes](scale.md)
 - [3,000 real processes after the search was bounded](real-processes-after-bounded-search.md)
+- [1.4 million flows of the Flow API](many-flows.md)
+- [Late hosts and late counters during a failover](late-counters.md)
 
 ## Configuration and replicas
 
