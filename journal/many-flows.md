@@ -28,6 +28,8 @@ The lookups that went: the route of each flow's address, a parent group that no 
 
 All 7 µs of an event had been charged to the core's thread. `4599f94a` charged it 3 µs for a new flow, and 1 µs for one that follows its group (measured: 0.8). `c05e91f5` follows the third row above: 2 µs, and 2.5 on other goroutines.
 A gateway with one core keeps 7 µs. Each figure is from one profile, and the cost of a message to the core is still understated, so the model flatters a hub whose updates have one or two records each.
+It also records an event at once, although one goroutine encodes all of them before a client sees them, at 1.6 to 1.9 µs each. So its binding delays in a burst are 0.2 to 0.45 s too short.
+The fall from 334,964 violations to a few is this change of the model. `ea1317e` was not measured again with it, because the new costs are those of the present daemon.
 
 ## Repair of thin streams
 
@@ -66,7 +68,7 @@ Such a repetition is now urgent, once a later update's acknowledgement shows the
 Not kept: counting no further attempt for the timeouts that follow a late acknowledgement. It saved no messages there, and had 248, 1 and 162. With `c05e91f5` the same three seeds have none.
 
 **Those of P5** were one path's flows. They had had a standby for a false suspicion 58 s earlier, which the hub had forgotten. They got another, which was replaced 0.6 s later, presumably because it went down on the overloaded trunk.
-The hub now remembers a standby while its path has flows, and a second replacement within the dwell time needs 2.5 s without a round trip.
+The hub now remembers a standby while its path has flows, and a second replacement within the dwell time needs 2.5 s without a round trip. A standby at another member of a cluster does not have that rule yet.
 
 ## A hub's own failover
 
