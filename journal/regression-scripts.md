@@ -7,7 +7,7 @@ so they check whether the redesign has brought a bug back. They are not in the r
 
 ## Result
 
-No script shows a bug. Each ran in a network namespace of its own, at `438a764c` or `bb2b3cb3`; those marked † only at `9412f11a`. These pass:
+No script shows a bug. The two that judge records, `random-second-paths` and `record-and-check`, were adapted and then checked their stored record again. Each ran in a network namespace of its own, at `438a764c` or `bb2b3cb3`; those marked † only at `9412f11a`. These pass, but for five findings of `record-and-check`:
 
 | Group | Scripts |
 |---|---|
@@ -36,7 +36,10 @@ Every harness got the setting `lan`, and `replica found` once for each new mesh,
 | `audit feature-level` | It upgrades 0.1 one site at a time | Only 0.3 connects to this release | From 0.3, and from level 4 to 5 |
 | `audit random-second-paths` | 176 second paths stayed on a failed link, and 190 with 0.3 | All were paused, and carried nothing | A paused path is exempt, as in the lab's checker |
 | `forwarder/unhealthy-master` | No flow was answered, as with 0.3 | Its pair lacks `virtual_address` | The pair has it |
-| `routing/record-and-check` | 468 violations, and 262 with 0.3 | 135 flow IDs after a reboot or a changed disk. As with 0.3: 135 paused second paths, 182 moves from a site that an edit had taken out of its service, and 16 flows of a revoked site, which could not move | Those four cases are exempt, and the same record then has none |
+| `routing/record-and-check` | 468 violations, and 262 with 0.3 | 135 flow IDs after a reboot or a changed disk. As with 0.3: 135 paused second paths, 182 moves from a site that an edit had taken out of its service, and 11 flows that stayed at such a site because their own site was revoked | Those four cases are exempt. Five of the same record remain, and none of 0.3's: see below |
+
+The five also stayed at a site that their service had lost, and had nowhere to move, which that check does not ask. For four, an edit had forbidden every path of their owner.
+The owner of the fifth had lost its only uplink before the dwell time ended, and moved the flow as soon as that returned.
 
 ## Not run
 
