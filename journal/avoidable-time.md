@@ -206,8 +206,9 @@ Copies and repair are 13% of the bytes, and 21% in the worst family. No run had 
 - **The first second is half of the critical time.** A site with one wired line has no copies until a fault shows, and loss needs tens of packets to show. A third of release 0.3's score is 0.57 of today's, so nearly all of the rest would have to go.
 - **Limits that only a relayed path meets, by a few percent.** Of 51 such flows in five runs, 31 had a single path that met the limit. For 36, none of up to four listed paths was more than 3% under it. A search asks a few relays and backs off, and its estimates are not that exact.
 - **Experiments on random loss** are 70% to 80% of the time of all flows in `light-trunk-loss` and `futile-degradation`. Only a cut tells a policer from a lossy line, and repair needs the same verdict.
-- **`bufferbloat`:** a modelled transfer offers 261 Mbit/s to a line of 55 from its first packet, and fills its buffer of 305 ms in 80 ms. That is less than one step of rate control, and the calls on that line then wait for about a second.
-  Only a limit that precedes the transfer could prevent it, and the inventory states no download rate to set it to.
+- **`bufferbloat` (bug 1040).** On ten reporting seeds its critical time is 0.42%, against 0.22% in release 0.3, and **0.19% without standbys**. A modelled transfer offers about five times a line's rate from its first packet, and fills the buffer before a step of rate control.
+  That looks like a silence, so the transfer is copied to the standby, and fills the second line 0.2 s after the first. Calls then have no clean path in their pair. Nothing compares a standby's copies with its capacity.
+  The inventory states no download rate, so such a bound would also take the standby from a download on an asymmetric line. The run without standbys had two violations of `dwell`, in seed 9.
 - **`excess-demand`:** 72% of its time is rate limits while the demand exceeds every trunk. The metric calls that avoidable because it assumes empty queues. Limits that hold a queue short must also leave some of the link unused, which costs the transfers.
 
 ### The other conditions
@@ -228,4 +229,4 @@ Simulated at `145b97d6`, scale 0.03, `--hub-load 3000`, one run each, no violati
 | Control traffic of a branch, kbit/s | 162, 162 | 144, 142 |
 | CPU of a branch; of the mean hub, % | 0.70, 0.68; 46.8, 45.9 | 0.64, 0.64; 46.5, 45.9 |
 
-The swing of seed 101 remains; [herding](herding.md#the-swing-of-the-scenario) has its cause on another seed. The metered data of that seed's healthy day is under a megabyte in a minute for 101 sites, and its source was not looked for.
+The swing of seed 101 remains; [herding](herding.md#the-swing-of-the-scenario) has its cause on another seed. The metered data of that seed's healthy day is all copies, in two minutes at 101 sites, and no flow moved there.
