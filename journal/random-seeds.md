@@ -145,3 +145,4 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 3000569 | `service_affinity` | A relayed path outlasted the tunnels by 0.43 s, unnoticed | Open: [bug 1020](bug-1020-brief-relayed-path.md) |
 | 4000368 | P5 | The network held two notices of standbys for 14 s, and the receiver had forgotten the newer ones after 10 s | Fixed: it remembers them for a dwell time |
 | 5000051 | P2, `permitted_path` | After a lost disk, the only site that answered held an obsolete binding, on a path that an edit had forbidden | Open: [bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md) |
+| 3001089 | P2 | After a lost disk, a gateway adopted a group from a site that the flow had left, and crashed. The next process took that group for its own decision, so the present site could not take it over | Fixed: the stored group says that it was adopted |

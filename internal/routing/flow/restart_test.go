@@ -302,3 +302,24 @@ func TestClosedFlowDoesNotFollowALaterMoveAtTheRemoteSite(t *testing.T) {
 		f.expectSymmetry(kept.ID)
 	}
 }
+
+// The first process after the reboot adopts the group from the site that the flow has left, and crashes before the present one answers.
+func TestRestartAfterARebootReturnsATupleToTheSiteThatItMovedTo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	former := f.Nodes[f.openFlow(newRequest(f.owner, serviceAddress, 1)).Decision.Path.Site-1]
+	setCutOff(former, true)
+	current := f.Nodes[f.runUntilMove(10*time.Second).Decision.Path.Site-1]
+	f.RunFor(time.Second)
+	f.owner.Reboot(t)
+	setCutOff(former, false)
+	current.IsPaused = true
+	f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(2 * time.Second)
+	f.owner.Restart(t)
+	id := f.startOpen(f.owner, newRequest(f.owner, serviceAddress, 1))
+	f.RunFor(500 * time.Millisecond)
+	current.IsPaused = false
+	f.RunFor(3 * time.Second)
+	expectEqual(t, "site", f.getInfo(id).Decision.Path.Site, current.Site.ID)
+}

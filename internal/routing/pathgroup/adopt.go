@@ -61,7 +61,10 @@ func (t *Table) ConfirmAdoption(now mesh.Time, group *Group) error {
 		}
 	}
 	err := t.TestPaths(now, group)
-	group.isAdopted = group.isAdopted && err != nil
+	if err == nil && group.isAdopted {
+		group.isAdopted = false
+		t.storeGroup(group)
+	}
 	return err
 }
 

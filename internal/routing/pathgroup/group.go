@@ -114,7 +114,9 @@ func (t *Table) trackGroup(now mesh.Time, group *Group) {
 
 // storeGroup writes the state of an owned group, and then lets the data plane see its route.
 func (t *Table) storeGroup(group *Group) {
-	content := slotContent{handle: group.Handle, site: group.Site(), dwellEnd: group.dwellEnd, mayHaveSecondPath: group.class.MayHaveSecondPath}
+	content := slotContent{
+		handle: group.Handle, site: group.Site(), dwellEnd: group.dwellEnd, mayHaveSecondPath: group.class.MayHaveSecondPath, isAdopted: group.isAdopted,
+	}
 	group.fillRecord(content.site, &content.record)
 	t.directory.storeSlot(&content, group.Route)
 }

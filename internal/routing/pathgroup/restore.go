@@ -35,7 +35,7 @@ func (t *Table) restoreGroup(now mesh.Time, content *slotContent) {
 		t.outbox.preferPath(mirror.Paths.Primary)
 		return
 	}
-	group := &Group{Route: route, class: newClass(&record.State, content.mayHaveSecondPath), dwellEnd: content.dwellEnd}
+	group := &Group{Route: route, class: newClass(&record.State, content.mayHaveSecondPath), dwellEnd: content.dwellEnd, isAdopted: content.isAdopted}
 	t.groups[group.Label] = group
 	t.trackGroup(now, group)
 	t.announceEpoch(now, group, mesh.Urgent)

@@ -24,6 +24,7 @@ const (
 	slotHeaderSize = checksumSize + 21
 
 	slotMayHaveSecondPath = 0x01
+	slotIsAdopted         = 0x02
 
 	_ = uint(slotSize - slotHeaderSize - wire.MaxGroupRecordSize) // Every record must fit.
 )
@@ -44,6 +45,7 @@ type slotContent struct {
 	site              mesh.SiteID // 0 in a free slot
 	dwellEnd          mesh.Time
 	mayHaveSecondPath bool
+	isAdopted         bool
 	record            wire.GroupRecord
 }
 
@@ -112,6 +114,9 @@ func (s *store) writeSlot(content *slotContent) {
 	if content.mayHaveSecondPath {
 		flags = slotMayHaveSecondPath
 	}
+	if content.isAdopted {
+		flags |= slotIsAdopted
+	}
 	data = append(binary.BigEndian.AppendUint64(data, uint64(content.dwellEnd)), flags)
 	if content.site != 0 {
 		data = wire.AppendGroupRecord(data, &content.record)
@@ -128,7 +133,8 @@ func decodeSlot(slot *[slotSize]byte) (content slotContent, ok bool) {
 	}
 	index, site, serial := reader.ReadUint32(), mesh.SiteID(reader.ReadUint32()), reader.ReadUint32()
 	content = slotContent{handle: newHandle(index, serial), site: site, dwellEnd: mesh.Time(reader.ReadUint64())}
-	content.mayHaveSecondPath = reader.ReadUint8()&slotMayHaveSecondPath != 0
+	flags := reader.ReadUint8()
+	content.mayHaveSecondPath, content.isAdopted = flags&slotMayHaveSecondPath != 0, flags&slotIsAdopted != 0
 	if site != 0 {
 		// The parser returns a record as its receiver would see it.
 		content.record = wire.ReadGroupRecord(&reader, site)
