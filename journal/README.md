@@ -100,6 +100,7 @@ with which a model found the bug, and which the repository does not keep. The en
 - [The adapter for release 0.3](legacy-adapter.md)
 - [Restarts that calls do not notice](restart-in-place.md)
 - [Checking the upgrade against the real releases](upgrade-check.md)
+- [The scripts that once showed bugs](regression-scripts.md)
 
 ## Forwarding
 
