@@ -17,9 +17,10 @@ An earlier series had shown 123,000 of 130,000, on Xeon cores that were just fas
 |---|---|
 | A smaller buffer | Not built. The buffer also holds a transfer's packets during a restart in place |
 | CoDel's drop schedule | Not built. It assumes that senders slow down, and needs many seconds to match a flood |
-| **Discard what has waited for 30 ms, once 200 ms of work have not emptied the socket** | Built (`aee1b684`). A discarded message costs no decryption. A pause counts as 10 ms of work at most, so its backlog is delivered |
+| **Discard what has waited for 30 ms, once 200 ms of work have not emptied the socket** | Built (`aee1b684`). A discarded message costs no decryption. A pause counts as 10 ms of work at most, so its backlog is delivered unless that takes another 200 ms |
 
 Critical packets have sockets of their own, so a flood of others discards none of them. The sender sees the discards as loss of the path, as it did an overflow of the buffer.
+A hub that is nearly saturated needs that long after a restart in place, and then discards the rest of its backlog, which is by then over 200 ms late.
 
 With the discards, one run had 53,000 answers of 130,000 and 56,000 of 300,000, with medians of 169 and 301 ms, against 430 to 700 ms before. It also had only 61,000 of 65,000:
 that rate is just above what these two cores sustain, and the buffer had absorbed the excess of a run of 3 s.
