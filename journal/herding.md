@@ -137,6 +137,9 @@ A share of 0.97 fails the package's tests with a policer. From 0.75 to 0.9, the 
 The family without hub load now has 0.18 of the time that it had at `9412f11a`, but mostly because seed 4 no longer overloads a trunk. With hub load it does, and is unchanged.
 The hub's outbound direction there never had reports for half of its load, so it saw no headroom. A quarter as the threshold gained nothing on eight seeds (1.93% against 1.80%). That 1.80% is of `60a327f5`, so the gain of both changes is between a third and a half.
 
+An independent, model-made review found that the end of an overload depended on a tolerance of minutes, against P4, and that it kept flows on metered paths. `8e0ed052` fixes both.
+It also noted that recurring loss counts as ended in each gap, until an experiment rejects it. Three seeds of `bursty-trunk-loss` were identical with and without the change; an overload that recurs every few seconds was measured only in `excess-demand`, whose four seeds changed by under 15%.
+
 ### The swing of the scenario
 
 In `herd` at scale 0.03, seed 2, both remaining trunks are 98% full. The large one overflows by 1.5%, 16 groups yield within 0.4 s, and the small one gets 25% too much. Its loss then drove out all of its flows, as above.
