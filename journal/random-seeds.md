@@ -146,3 +146,20 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 4000368 | P5 | The network held two notices of standbys for 14 s, and the receiver had forgotten the newer ones after 10 s | Fixed: it remembers them for a dwell time |
 | 5000051 | P2, `permitted_path` | After a lost disk, the only site that answered held an obsolete binding, on a path that an edit had forbidden | Open: [bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md) |
 | 3001089 | P2 | After a lost disk, a gateway adopted a group from a site that the flow had left, and crashed. The next process took that group for its own decision, so the present site could not take it over | Fixed: the stored group says that it was adopted |
+| 3001125 | `availability` | 13 s after a reboot, with both wired lines overloaded, a flow waited 3.6 s although the planner had a path for it. Only its query by tuple can have held it | Open. Why the answer was late was not traced, and a test with 65% loss on both wired lines did not reproduce it |
+
+## The rate, and what stands in the way of none in 2,000
+
+| Build | Fresh seeds | With a violation |
+|---|--:|--:|
+| `a7bce1ad`, before these fixes | 600 | 17 (2.8%) |
+| Builds between, seeds 4000001 to 4000400 | 400 | 9, each fixed above; 4 of them only in the checker |
+| `d935d521`, seeds from 5000001 | 119 | 1 ([bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md)) |
+
+The last row is too small for a rate: its 95% interval is 0.02% to 4.6%. Part of the gain is that [`availability` now yields](default-order.md) to the promises, which alone clears five of the first 18 seeds.
+
+Three classes remain in which two executions look the same to the gateway and demand different things, or in which certainty costs every failover. Each was met once in about 2,000 seeds:
+bugs [300](bug-300-late-binding-after-restart.md), [1020](bug-1020-brief-relayed-path.md) and [1021](bug-1021-obsolete-binding-on-forbidden-path.md). So 2,000 seeds without a violation would be luck.
+New single causes also kept appearing, at about one in 150 seeds.
+
+No seed of these batches met bugs 16, 78, 243, 469, 562, 711, 800, 801 or 950, so they were left. Bug 952 was fixed.
