@@ -58,9 +58,10 @@ Simulated, one run each. Each row adds to the one above, with other changes in b
 | The core's share of an event | 102 | 4 of P6, 12 of P5 | 0.204 / 0.043 | 1,370 | 28.0 | 413 |
 | The reverted design of repair | 102 | 29 of P6 | 0.164 / 0.043 | 0 | 20.3 | 393 |
 | The kept design in its place | 102 | 50 of P6 | 0.159 / 0.045 | 200 | 18.8 | 395 |
+| Urgent repetitions, and the costs of `c05e91f5` | 101 | None | 0.130 / 0.041 | 0 | 18.7 | 396 |
 
 The median recovery from each trunk's failure is 54 to 56 ms, as in `main-job`. The moves follow after about 600 ms in both.
-Nearly all of the remaining avoidable time is spent on dead paths. After the busiest trunk fails, priorities 2 and 3 have a p99 of 195 ms, but half of the branches move their last flows only after 1.3 s,
+Nearly all of the remaining avoidable time is spent on dead paths. After the busiest trunk fails, priorities 2 and 3 have a p99 of 132 to 195 ms. But a tenth of the branches with seed 101, and half with 102, move their last flows only after 1.3 s,
 which is when they stop waiting for a grant. A queue from the double count below would explain that; the grants were not traced. Seed 102 is also harder in `main-job`, with 0.105% against 0.075% for seed 101.
 
 **The last violations of P6** were flows of the first second that took 1.13 s. At the one site that was traced, later flows were bound before them, and they arrived with those placed 0.3 to 0.4 s later. So their update was lost or deferred, and its repetition met a backlog of 0.65 s.
@@ -86,6 +87,7 @@ So the move of the groups, which is all that the forwarder's packets need, does 
 
 - **A client of the Flow API gets one event for each flow**, at about 0.1 µs in the table and 0.8 µs with the daemon's subscribers. Only an event for a whole group would end that, and the API has none.
 - **Nothing limits the new flows that owners send to a late hub.** Beyond about 480,000 in a second, or on slower cores, P6 fails. A window at the owner would turn that into waits for a decision, and was not built.
-- **Control traffic is 2.3 times that of `main-job`**, against the aim of 2. Of a branch's messages on a healthy network, about 45% are the one or two probes a second of each path, nearly all of which now have flows. Fast probes for calls without a second
+- **Control traffic is 2.4 times that of `main-job`**, against the aim of 2. Of a branch's messages on a healthy network, about 45% are the one or two probes a second of each path, nearly all of which now have flows. Fast probes for calls without a second
   path, tests with their replies, and records with their acknowledgements are about a sixth each. Each serves a deadline, so what is left is [sharing packets](probes-for-thin-flows.md) between records and probes.
+- **Avoidable time misses 0.12% for all flows and 0.02% for critical ones.** The first is that wait for grants. The second is missed [in `main-job` too](site-change.md).
 - **The lab counts a flow's return traffic twice** between the owner's move and the far end's event, if that end copies to a standby. That overstates the overload that a late hub causes.
