@@ -75,6 +75,9 @@ func (f *connectionFilter) needsMasquerading(source, destination netip.Addr) boo
 // mayBreakOut takes an ordinary connection without a reply, which may have begun while no uplink qualified or no gateway ran.
 // A policy may select it by a DSCP that the kernel has not recorded. So only TCP, which may be opening through another NAT, is classified.
 func (f *connectionFilter) mayBreakOut(segment mesh.SegmentID, tuple policy.FiveTuple) bool {
+	if _, hasMeshRoute := f.status.Config.SegmentRoutes(segment).Lookup(tuple.Destination.Addr()); hasMeshRoute {
+		return false // It may be a one-way flow that works through a hub, and must stay there (P5).
+	}
 	options := &f.controller.options
 	return tuple.Protocol != policy.ProtocolTCP || f.status.Config.ClassifyByNames(segment, options.Site, tuple, 0, options.Names).BreaksOut()
 }

@@ -266,9 +266,13 @@ func (c *Controller) advanceLocked() {
 		err = cmp.Or(err, c.sendProbe(probe))
 	}
 	previous := c.status.Swap(&Status{*c.active, selection, now})
-	isSame := previous.Config == c.active.Config && previous.Plan.Uplinks == c.active.Plan.Uplinks && previous.Selection.States == selection.States &&
-		len(previous.Selection.Decisions) == len(selection.Decisions)
-	if isSame && (c.retryTime == 0 && err == nil || now < c.retryTime) {
+	hasNewChoice := false // A policy has gained an uplink, which its ordinary connections without a reply may take.
+	for choice := range selection.Decisions {
+		_, existed := previous.Selection.Decisions[choice]
+		hasNewChoice = hasNewChoice || !existed
+	}
+	isSame := previous.Config == c.active.Config && previous.Plan.Uplinks == c.active.Plan.Uplinks && previous.Selection.States == selection.States
+	if isSame && !hasNewChoice && (c.retryTime == 0 && err == nil || now < c.retryTime) {
 		return
 	}
 	if err = cmp.Or(c.installLocked(selection), err); err != nil {
@@ -277,8 +281,7 @@ func (c *Controller) advanceLocked() {
 		c.retryTime = 0
 	}
 	c.options.SetProblem(cmp.Or(err, c.checkUplinks()))
-	if previous.Config != c.active.Config && c.active.Config.HasDenials() || previous.Selection.States != selection.States ||
-		len(previous.Selection.Decisions) < len(selection.Decisions) {
+	if previous.Config != c.active.Config && c.active.Config.HasDenials() || previous.Selection.States != selection.States || hasNewChoice {
 		c.filter.Store(&connectionFilter{c, c.GetStatus()})
 		wakeup.Send(c.filterChanges)
 	}
