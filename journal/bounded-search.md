@@ -171,4 +171,15 @@ The 1% are presumably in the degraded region, where all 40 peers are slow and lo
 
 In `cellular-rush` at scale 0.02 the search still collapses a trunk, as in release 0.3 (8.5% and 8.6% of avoidable time on seed 2). The trunk has 4.4 Mbit/s and loses 60%, so every path across it is always under test.
 Those tests are about 4 Mbit/s in each direction, and critical flows about 2.7, so no rate limit can end the loss. The tests would have to fall to a third while flows have no working path, and each of them serves a deadline of 3 s.
-At 3,000 gateways, seed 102, that trunk does not collapse, but is overloaded for 38 s: 3.4% of avoidable time, and 2.9% for critical flows.
+
+At 3,000 gateways that trunk does not collapse, but **critical flows fare worse than in release 0.3**. Seed 102, one run each:
+
+| | Avoidable %: all, critical | Critical flow-seconds: latency, loss | Rate limits, flow-seconds | Overload, s | Metered copies, GB |
+|---|--:|--:|--:|--:|--:|
+| Release 0.3 | 4.33, 1.44 | 15,700, 3,000 | 168,000 | 24 | 0.10 |
+| `44246351` | 3.38, **2.95** | 20,100, 19,000 | 66,000 | 38 | 0.52 |
+| `1a66f073` without repair | 2.86, 2.02 | 23,900, 2,400 | 91,000 | 29 | 0.16 |
+| `1a66f073` without grants | 2.70, 1.86 | 21,000, 2,800 | 86,000 | 30 | 0.44 |
+
+Repair adds about 0.3 GB, a tenth of the trunk's capacity. It does not explain the loss of the second row by itself, because the last row has repair and no such loss; those rows are also of different commits.
+All three have more latency and about half the time under rate limits. The likely cause is that [small classes are spared](sparing-small-classes.md), which leaves a longer queue where most of the load that can yield is thin. That was not tested.
