@@ -127,3 +127,16 @@ In the simulator (40 gateways, three tuning seeds) `hidden-policer` had 0.857% o
 
 What remains is the start. A download that begins with the loss leaves slow start at its first lost packet, which precedes any grant, and CUBIC's growth from there takes about 6 s.
 Thin classes still retransmit into a policer until the verdict. The table bounds that cost: all repair together is under 0.4% of the policer's rate.
+
+## An inherited verdict
+
+`TestNoRepairWithoutLossOrForCongestion` failed with 0.86% of repair on lines throttled to 300 kbit/s, against its limit of 0.5%, after an unrelated change of timing (`60a327f5`). Three of seeds 1 to 7 exceeded the limit.
+The hub had taken the full buffers of some lines for random loss. Paths without one lost packet inherited that verdict, and got parity. The verdict now applies only to a path that has lost a packet itself.
+
+| Simulated, seeds 1 to 7 | Repair, % of the bytes |
+|---|---|
+| Before | 0.86, 0.23, 0.07, 0.05, 1.08, 0.19, 1.19 |
+| **The path's own loss** | 0.05, 0.21, 0.07, 0.10, 0.48, 0.19, 0.10 |
+| Not kept: a pause of 2 s after any queue | 0.00, 0.31, 1.81, 0.07, 0.48, 0.50, 0.12 |
+
+Of seeds 8 to 13, two still exceed the limit, with 0.54% and 1.49%. They were not traced.

@@ -32,6 +32,8 @@ const (
 	queueEchoDuration = 500 * time.Millisecond
 	// Loss beyond randomLossMargin times the random loss may have a policer as its cause.
 	randomLossMargin = 1.5
+	// minOwnLostCount is one recently lost packet, after some decay.
+	minOwnLostCount = 0.5
 	// Congestion withdraws the grant for congestionPause. If it may explain all of the loss, that lasts for overflowPause,
 	// or until the line has shown loss of its own.
 	congestionPause, overflowPause = time.Second, 5 * time.Second
@@ -259,7 +261,8 @@ func (e *episode) describeGrant(now mesh.Time) wire.RepairGrant {
 	}
 	// The estimate has the loss of the worse direction, so it applies only as far as this one's own packets allow.
 	grant.Loss = roundUpLoss(max(grant.Loss, min(e.groupLoss, e.quiet.getBound(1))))
-	switch isRandom := e.randomLoss > 0 && e.quiet.getBound(-1) <= randomLossMargin*e.randomLoss; {
+	// The verdict may be that of other paths, whose full buffers can pass for random loss. So it applies only to a path that loses packets.
+	switch isRandom := e.randomLoss > 0 && e.quiet.lostCount >= minOwnLostCount && e.quiet.getBound(-1) <= randomLossMargin*e.randomLoss; {
 	case isRandom && now < e.queueEndTime:
 		grant.Level = wire.RepairRetransmission
 	case isRandom:

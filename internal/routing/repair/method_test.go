@@ -106,3 +106,12 @@ func TestGrantFollowsTheCauseOfTheLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestInheritedVerdictGivesNoParityToAPathWithoutLoss(t *testing.T) {
+	now, e := mesh.Time(time.Hour), &episode{groupLoss: 0.01}
+	e.addSample(now, &mesh.DataSample{StartTime: now.Add(-time.Second), EndTime: now, ReceivedCount: 200}, ratecontrol.LossCause{RandomLoss: 0.15})
+	e.addEvidence(wire.EvidenceShared, now.Add(time.Second))
+	if level := e.describeGrant(now).Level; level != wire.RepairLight {
+		t.Errorf("level %d, expected %d", level, wire.RepairLight)
+	}
+}
