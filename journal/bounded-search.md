@@ -178,8 +178,16 @@ At 3,000 gateways that trunk does not collapse, but **critical flows fare worse 
 |---|--:|--:|--:|--:|--:|
 | Release 0.3 | 4.33, 1.44 | 15,700, 3,000 | 168,000 | 24 | 0.10 |
 | `44246351` | 3.38, **2.95** | 20,100, 19,000 | 66,000 | 38 | 0.52 |
+| `1a66f073` | 3.41, **3.35** | 19,700, 24,800 | 52,000 | 41 | |
+| `1a66f073` without standbys | 2.95, 1.88 | 23,600, 1,800 | 96,000 | | |
 | `1a66f073` without repair | 2.86, 2.02 | 23,900, 2,400 | 91,000 | 29 | 0.16 |
 | `1a66f073` without grants | 2.70, 1.86 | 21,000, 2,800 | 86,000 | 30 | 0.44 |
 
-Repair adds about 0.3 GB, a tenth of the trunk's capacity. It does not explain the loss of the second row by itself, because the last row has repair and no such loss; those rows are also of different commits.
-All three have more latency and about half the time under rate limits. The likely cause is that [small classes are spared](sparing-small-classes.md), which leaves a longer queue where most of the load that can yield is thin. That was not tested.
+Seeds 1, 3 and 5 have 3.13%, 2.19% and 1.73% of critical time, and seed 1 of release 0.3 has 1.55%. So the runs have two modes, and switching off any one of three features gave the better one.
+
+**The worse mode has loss and few rate limits (bug 1041).** The package's model reproduces such a state: load that no limit controls fills the link during an experiment, so the cuts have no effect, and the full buffer and its loss become the baseline.
+That tolerance lasts for a minute. With 8 Mbit/s of calls and 3 of other traffic on a link of 10, an added 2 Mbit/s for 10 s leaves the buffer full for all of the 30 s that were measured; an added 1 Mbit/s leaves it empty.
+Copies and repair are such load, about a tenth of the trunk's capacity, which would explain why this release reaches that state and 0.3 did not. That the runs at full size are in this state is inferred from their figures, and was not traced.
+A fix would test a rejected full buffer again within seconds. It would also throttle flows repeatedly on a path with a step in delay and random loss, which looks the same, so it needs the suite and `futile-search` to judge it.
+
+The better mode still has a third to a half more time with latency than release 0.3, and about half the time under rate limits. The likely cause is that [small classes are spared](sparing-small-classes.md), which leaves a longer queue. That was not tested.
