@@ -27,7 +27,9 @@ that rate is just above what these two cores sustain, and the buffer had absorbe
 
 The discards can empty the socket, which ended the overload and let the queue grow again. Remembering it for a second lowered the 99th percentile from 301 and 381 ms to 239 and 263 (one Xeon core).
 The rate varied too much to tell: 44,000 and 57,000 against 46,000 and 36,000. By its size, the flooding host's own backlog in the sending forwarder explains about 100 ms of the rest.
-[Performance](../docs/performance.md#many-flows) has the current figures.
+[Performance](../docs/performance.md#many-flows) has the current figures. **They miss the target:** 47,000 of 65,000, and 40,000 of 130,000 and of 300,000, on a host that was busier.
+wireguard-go, which tracks nothing, answers about as many there, so the device and the kernel are the bound. The two series did not alternate with each other, so they do not show how much of the fall
+at 65,000 is due to the discards. A discarded reply does waste the work that its request has cost.
 
 ## What stands in the way
 

@@ -140,3 +140,5 @@ The hub had taken the full buffers of some lines for random loss. Paths without 
 | Not kept: a pause of 2 s after any queue | 0.00, 0.31, 1.81, 0.07, 0.48, 0.50, 0.12 |
 
 Of seeds 8 to 13, two still exceed the limit, with 0.54% and 1.49%. They were not traced.
+
+The gain did not repeat on AMD EPYC cores: three runs had 66% to 73% before the change, and three later ones 65% to 75% with it. So the target of 70% is missed in the median, for the reason above.

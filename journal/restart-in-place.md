@@ -102,3 +102,4 @@ the downgrade, so the second upgrade signalled 0.3, timed out and was undone. Th
 - A hub's pause was not measured as a whole. Indexing two million connections alone takes 255 to 385 ms on four cores, and it also derives the ciphers of 3,000 sessions.
 - No step of the pause waits for the kernel. In two traced restarts with 3,000 sites, the only system calls of over 3 ms were `execve` and the closing of sockets, before the pause or in the background.
   The rest is CPU time in the steps of the table, and the initialization of the packages is 10 ms of which none takes over 1.2. Five later runs on cores of their own had 45 to 48 ms, and 4 of 9 beside other meshes 83 to 90.
+- On AMD EPYC cores, nine restarts at `1a66f073` stalled a call for 53 to 83 ms, so the target is missed there. The steps were not timed on that machine.
