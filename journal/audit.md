@@ -277,7 +277,7 @@ Builds A and B are development builds after release 0.2, whose changes the histo
 
 The audit above uses the Flow API, so it sees no packet. Each real-packet test has one feature and one fault. Segments, clusters, breakout and repair had never met.
 
-**Method.** The check is model-made, and was written from the brief, the promises and the guide by a model that had written none of the product.
+**Method.** The check is model-made, and was written from the promises and the guide by a model that had written none of the product.
 Ten real gateways have three segments with equal addresses, a cluster of three, a shared service, learned routes, breakout, a one-way denial and lossy lines.
 152 UDP and TCP flows of both IP versions send messages with a number and a CRC, and the hosts record each sending, delivery and reply. Packet sockets search every LAN and the underlay for their markers.
 
