@@ -304,7 +304,7 @@ With two LANs of one gateway swapped in its settings, it reports the crossing pa
 
 | Combination | What happened | Now |
 |---|---|---|
-| Breakout, and a reboot, new hardware or a first policy | A UDP flow that sent while no gateway ran was tracked without an uplink, and stayed so for as long as it sent | Connections without an uplink and without a reply are decided again. `TestBreakoutFlowsOutlastAReboot` |
+| Breakout, and a reboot, new hardware or a first policy | A UDP flow that sent while no gateway ran was tracked without an uplink, and stayed so for as long as it sent | Connections without an uplink, a hub or a reply are decided again. `TestBreakoutFlowsOutlastAReboot` |
 | Breakout and a reboot | TCP stalled until its timeout | It breaks out again, and continues or is reset. The same test |
 | Breakout, a denial and a stopped gateway | **The denied host's packets followed the host's own routes**, and that flow then outlasted the start | The guard drops what no process has judged. `TestDeniedHostReachesNoInternetWhileItsGatewayIsDown` |
 | Breakout and a new denial | Connections passed for up to 0.4 s more, while the kernel's table was read | `TestDenialAppliesToTheNextPacketOfAConnection` |
@@ -327,6 +327,27 @@ About 25 further episodes with a restart in place, beside loss or a failed uplin
 
 A variant without the features of level 5 ran four of the ten gateways on release 0.3, and upgraded and downgraded them among the faults and edits. Its 42 episodes had no violation.
 Four UDP flows under the one-way denial never started there, as the guide says of the first minute after a boot.
+
+### The repeat after the last fixes
+
+`audit/check.sh` ran at `d02ba40c`, with seeds that no earlier run of the combined faults had. Other work loaded its 14 cores, to a load average of 160 on 32. **It did not pass whole.**
+
+| Check | Runs | Result |
+|---|---|---|
+| Combined faults | 4, with 105 episodes and 2.9 million messages | No cleartext, no crossing, and no denied, corrupt or duplicated message. No late failover. **One reset**, in seed 102 |
+| Faults of hosts, with every feature | 2, with 653 faults | No leak |
+| The earlier captures | 2 seeds each | No leak |
+| The Flow API, 41 processes | Seeds 101 and 102 | The mean gateway was stalled for 27% and 37% of the time. Both have undecided checks, and **seed 102 has one violation of `failover`** |
+| The same, on five cores each, without a stall | Seeds 101 and 102 | No violation, and no undecided check |
+
+**The reset** was of a TCP connection to the shared service. A member took 0.3 s to restart in place, and the client's gateway left it on suspicion, as P5 permits.
+Each member masquerades such a connection with its own address, so any change of member resets it. The guide said that members translate no address, and needs this limit.
+The check still reports it. A fix needs one address and one table of connections for all members, or a site's `failover_delay` between the members for such a service. Neither was built.
+
+**In the violation,** the path was `down` 2.6 s before it had failed, and the owner logged four stalls of 0.8 s in all between the two. The promise subtracts the owner's pauses, and the audit only those that it injects.
+That probably explains it, but the fault's exact start was not read from the record.
+
+A model's review of the fixes found that an unanswered one-way flow left a working hub when an uplink returned. `TestUnansweredFlowIsDecidedAgainUnlessItPassesAHub` covers that fix, which the repeat includes.
 
 ### Bugs 6, 395 and 555
 
