@@ -23,6 +23,8 @@ No script shows a bug. The two that judge records, `random-second-paths` and `re
 | stress, 8 | `bad_inputs`, `full_disk`, `many_hosts`, `metered_cap`, `query_flood`, `rate`, `remote_response`, `two_paths` |
 | transport, 7 | `closed-log-reader`, `ipv6-extension-offload`, `lan-default-route`, `leaked-api-connections`, `relay-pause-timestamp-wrap`, `session-expiry-counters`, `stalled-leader-disk` |
 
+The groups `forwarder` and `field` passed again at `d02ba40c`, after the last change to the data plane.
+
 The audit's tests need cores of their own. On a machine with ten runnable threads a core, `random-faults` had 19 violations and two others were inconclusive. All three passed on reserved cores.
 
 ## What was adapted

@@ -54,3 +54,8 @@ No connection was reset, in that run or in ten more of each order on a busy mach
 The call paused for 343, 302 and 322 ms, the connection survived, and no packet left in clear. That was one run, with a temporary test.
 
 All 347 commands and flags of 0.3's `pathmesh`, and all 180 of its lab, still exist. No line of its `.proto` files was removed, and no metric that its guide names.
+
+## Repeated at `d02ba40c`
+
+Both orders, `TestUpgradeUnderTrafficResetsNoConnectionAndLiftsNoDenial`, the package `cmd/pathmesh/upgrade` and the packages' sequence (266, 313 and 316 ms) passed again.
+Five meshes then shared the five cores. The longest gap was 1.1 s, at the upgrade of the pair's second gateway with the hubs last. The others were under 0.5 s.
