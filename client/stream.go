@@ -15,10 +15,6 @@ import (
 // CountersInterval is the interval at which an external data plane should report its counters.
 const CountersInterval = 100 * time.Millisecond
 
-// HubCountersInterval replaces it at a site with many peers. A hub finds the room on its uplinks from the counters
-// while flows fail over, and with older ones it overloads the narrowest.
-const HubCountersInterval = 40 * time.Millisecond
-
 // elementsPerRequest bounds the commands and reported paths of one request. It is below the
 // gateway's limits, so that encoding a request overlaps with executing the previous one.
 const elementsPerRequest = 1024

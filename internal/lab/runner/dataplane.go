@@ -22,6 +22,8 @@ import (
 const (
 	// dataStepInterval is a voice flow's packet interval. A shorter step would mostly find nothing to draw.
 	dataStepInterval = 20 * time.Millisecond
+	// stepsPerReport gives the report interval that the Flow API recommends.
+	stepsPerReport = int(client.CountersInterval / dataStepInterval)
 	// sitesPerDataWorker keeps each goroutine below a tenth of a core or so.
 	sitesPerDataWorker = 50
 	// streamsPerDataWorker does the same for a hub, whose step can exceed one core.
@@ -164,7 +166,7 @@ func (d *modelledDataPlane) runSteps(sites []*site) error {
 		var backlog time.Duration
 		for _, site := range sites {
 			// The sites take turns to report, so that their gateways do not all wake together.
-			d.stepPlane(site, stepTime, (stepIndex+int(site.spec.ID))%site.getStepsPerReport() <= stepIndex-dueIndex)
+			d.stepPlane(site, stepTime, (stepIndex+int(site.spec.ID))%stepsPerReport <= stepIndex-dueIndex)
 			backlog = max(backlog, site.planeAccess.measureBacklog())
 		}
 		lag := max(c.Now()-dueTime, backlog)
@@ -204,14 +206,6 @@ func (d *modelledDataPlane) stepPlane(s *site, stepTime time.Duration, isReportD
 	for _, command := range commands {
 		session.queueCommandLocked(command)
 	}
-}
-
-// getStepsPerReport gives the report interval that the Flow API recommends.
-func (s *site) getStepsPerReport() int {
-	if s.spec.Named {
-		return int(client.HubCountersInterval / dataStepInterval)
-	}
-	return int(client.CountersInterval / dataStepInterval)
 }
 
 // getReportingSession returns nil unless the gateway runs and has a flow stream.
