@@ -28,7 +28,10 @@ func (t *Table) startChange(now mesh.Time, group *Group, previous *pathgroup.Rou
 	if group.reportIndex = group.CountMembers(); isQueued {
 		return
 	}
-	switch t.continueChange(group); {
+	if len(t.changes.groups) == 0 || group.Policy.IsCritical() { // Otherwise the budget belongs to the earlier changes.
+		t.continueChange(group)
+	}
+	switch {
 	case group.reportIndex == 0:
 	case group.Policy.IsCritical():
 		t.changes.groups, t.deadline = slices.Insert(t.changes.groups, 0, group), now

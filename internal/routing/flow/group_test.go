@@ -2,6 +2,7 @@ package flow_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/pathgroup"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -49,6 +51,27 @@ func TestMoveOfAGroupIsReportedOnceForEachFlowWithItsTime(t *testing.T) {
 	}
 	expectEqual(t, "moves and moved flows", [2]int{len(moves), len(isMoved)}, [2]int{flowCount, flowCount})
 	expectEqual(t, "moves at the remote site", len(f.listEvents(f.remote, flow.EventRebound)), flowCount)
+}
+
+// At a hub, each wake-up's new moves used up its budget, so the flows that had moved first were reported last (P6).
+func TestLaterMoveDoesNotOvertakeTheEventsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	const flowCount = 20_000
+	f := newFixture(t)
+	first := f.openIdleFlows(flowCount)[flowCount-1]
+	second := f.openFlow(newRequest(f.owner, getHostAddress(f.Nodes[0]), 1)).ID
+	f.RunFor(time.Second)
+	f.events[f.owner] = nil
+	memberCount := f.owner.Flows().Find(first).Group().CountMembers()
+	for _, id := range []flow.ID{first, second} {
+		group := f.owner.Flows().Find(id).Group()
+		next := mesh.Decision{Path: mesh.Path{Site: group.Path.Site, Local: 1, Remote: 1}, Reason: mesh.ReasonLowerCost}
+		f.expectNoError(f.owner.Flows().MoveGroup(f.Now, group, pathgroup.Decision{Decision: next, Version: 1, Time: f.Now, IsUrgent: true}))
+		f.owner.Advance(f.Now)
+	}
+	f.RunFor(100 * time.Millisecond)
+	index := slices.IndexFunc(f.listEvents(f.owner, flow.EventMoved), func(move flow.Event) bool { return move.ID == second })
+	expectEqual(t, "index of the later move", index, memberCount)
 }
 
 func TestMovesAreReportedBeforeANewerVersion(t *testing.T) {
