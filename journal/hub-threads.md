@@ -126,4 +126,22 @@ With those, on 90 machines (`025ef7e9`), the hub's events were up to 1.3 s late 
 A few of those machines stalled for up to 21 s, and their branches refused most of the run's 37,700 flows. Host 0 then had no verdict after seven minutes, because each refusal traced every relayed path through 750,000 disturbances.
 The checker now first drops the periods in which a host on the path lost packets (`3d9730a9`). With that run's disturbances and 2,980 made-up refusals, the checks took 3.9 s of CPU time instead of 23.5, and the report was identical.
 
-**What stands in the way:** the lab's model of a hub's data plane is serial, and takes seconds to follow 475,000 flows. Its lag is a disturbance, so it can leave checks undecided. Dividing the plane by remote site would end that.
+That run had no violation, but was not conclusive: 254,000 checks of P6 were undecided.
+
+## The last run of `main-job-busy`
+
+`93f540f6` on 80 machines had 180,212 violations of P6, 2 of P5 and 18 of `availability`, and was not conclusive. The hub's data plane was no longer a second late, and its sockets' backlog peaked at 72 ms. Its history was not kept, so this is from its log, its report and the code.
+
+| Violations | Finding |
+|---|---|
+| P6 | The earliest are flows that their owners moved 0.49 s after the busiest trunk failed, and that `dc-midwest` reported 2.46 s later. The lab logged an event as 2.13 s late at 60.66 s, so the hub had moved that group at 58.53 s, in time. What was late is the events of its single flows, of which the failure caused at least 280,000 |
+| | 110 ms earlier, the latest event had been only 1.07 s late. So about half of the delay was in the core's queue of changes, and not in the stream. A wake-up reports at most 8,192 such events, and spent that on its own new moves first, so the earliest moves came last. That order is fixed, with a unit test. The fix has not run at this size |
+| `availability` | Those that the report lists are flows from `dc-south`, rebooted 12 s before, to `dc-midwest`, which had no decision when the run ended. Such an open first asks the far end for its tuple, so a late core there could explain them. Not traced |
+| P5 | Two flows between branches left a relayed path that delivered. Not traced |
+
+### What stands in the way
+
+- **Events for single flows are serial.** The core expands a group's move at 1 µs a flow, one goroutine encodes the events at 1.6 to 1.9 µs each, and the client decodes them. On idle cores 280,000 thus take half a second, and P6 leaves one. Shared cores of half that speed
+  leave nothing, while 48,000 other events a second continue. The limit of 8,192 for a wake-up may bind before that, but the hub's wake-ups were not counted. This is bug 1010. An event for a whole group would remove the cost, and needs a change of the Flow API.
+- **The branches' machines are saturated.** A branch took 5.0% of a core on average, and waited for a core for 20% to 63% of the failovers. Some machines lost packets throughout, so their branches searched, and each of the three largest data centers relayed over 16,000 packets a second.
+- **The lab's model of a hub's data plane is serial too**, and takes seconds to follow 475,000 flows. Its lag is a disturbance, so it can leave checks undecided.

@@ -49,9 +49,25 @@ Means over even seeds, with reported counters:
 The allowance slows the later rounds of admission, so at the larger scale two of five seeds are worse with it. The full allowance was first reverted on the evidence of three runs, which the further seeds did not bear out.
 The simulations of these variants at 3,000 gateways timed out.
 
+## With 3,000 real processes
+
+`main-job`, seed 101, on one set of 80 machines, in the order of the table. Only the first run was valid, and the machines grew later after it, so the others are upper bounds and not conclusive.
+
+| Build | Avoidable, % | Busiest trunk: recovery p50 / p99, ms | Overload, ms |
+|---|--:|---|--:|
+| `93f540f6`, which allows for half of the age | 0.415 | 248 / 6,875 | 1,757 |
+| Without that allowance | 1.26 | 1,319 / 8,396 | 752 |
+| With it | 0.397 | 402 / 2,206 | 619 |
+| Without it | 0.99 | 601 / 8,369 | 1,215 |
+| With it, and hubs report every 40 ms (`HASH`) | 0.312 | 380 / 1,948 | 303 |
+| Without it | 2.89 | 3,862 / 12,000 | 655 |
+
+So the allowance stays. Earlier, on 90 other machines, a run without it had 0.30% and 364 / 2,026 ms, so single runs differ as much as the builds do.
+The shorter interval also cut the first trunk's median from 102 to 83 ms, but the busiest hub used 139% of a core instead of 102% to 130%. One run is too little for that cost, so it was reverted. It is the next thing to measure.
+
 ## What stands in the way
 
 - A hub learns of a silence from the next report, which adds 50 ms on average, and the report's transit. In the trace of one simulation the suspicion came 88 ms after the last packet instead of 30. So with an external data plane the median cannot reach 80 ms.
-  The reports already take 5% of the CPU time of a hub and about a tenth of that of a branch, so their interval was not shortened. The built-in forwarder is read directly.
-- At 160 gateways the narrower trunk is still overloaded for about a second in most runs.
+  The reports already take 5% of the CPU time of a hub and about a tenth of that of a branch, so their interval stays. The built-in forwarder is read directly.
+- A trunk is still overloaded for 0.6 to 1.8 s in real runs, and for about a second in most simulations of 160 gateways with reported counters. The rate limits that follow set the p99.
 - The simulator has no option for reported counters, so no scenario in the tests covers them. Unit tests cover the ramp and the estimator alone.
