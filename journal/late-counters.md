@@ -59,7 +59,7 @@ The simulations of these variants at 3,000 gateways timed out.
 | Without that allowance | 1.26 | 1,319 / 8,396 | 752 |
 | With it | 0.397 | 402 / 2,206 | 619 |
 | Without it | 0.99 | 601 / 8,369 | 1,215 |
-| With it, and hubs report every 40 ms (`HASH`) | 0.312 | 380 / 1,948 | 303 |
+| With it, and hubs report every 40 ms (`37cd6169`) | 0.312 | 380 / 1,948 | 303 |
 | Without it | 2.89 | 3,862 / 12,000 | 655 |
 
 So the allowance stays. Earlier, on 90 other machines, a run without it had 0.30% and 364 / 2,026 ms, so single runs differ as much as the builds do.
