@@ -147,6 +147,8 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 5000051 | P2, `permitted_path` | After a lost disk, the only site that answered held an obsolete binding, on a path that an edit had forbidden | Open: [bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md) |
 | 3001089 | P2 | After a lost disk, a gateway adopted a group from a site that the flow had left, and crashed. The next process took that group for its own decision, so the present site could not take it over | Fixed: the stored group says that it was adopted |
 | 3001125 | `availability` | 13 s after a reboot, with both wired lines overloaded, a flow waited 3.6 s although the planner had a path for it. Only its query by tuple can have held it | Open. Why the answer was late was not traced, and a test with 65% loss on both wired lines did not reproduce it |
+| 6000011 | P6, by 28 ms | A delay of 1.8 s began just after a placement and ended 0.76 s later, and the repeated record arrived 0.24 s after that. The checker adds the round trip at the start and the end of the second, not that in between | Open, without a test. It is either that reading or the interval of the repetitions |
+| 6000102 | P4 | After a pause of 26 s, with both relays paused, the preferred tunnel into a NAT delivered nothing during the check | Open, without a test. Why no signal opened it over the other tunnel was not traced |
 
 ## The rate, and what stands in the way of none in 2,000
 
@@ -155,8 +157,9 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | `a7bce1ad`, before these fixes | 600 | 17 (2.8%) |
 | Builds between, seeds 4000001 to 4000400 | 400 | 9, each fixed above; 4 of them only in the checker |
 | `d935d521`, seeds from 5000001 | 119 | 1 ([bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md)) |
+| `1a66f073`, seeds 6000001 to 6000130 | 130 | 2 |
 
-The last row is too small for a rate: its 95% interval is 0.02% to 4.6%. Part of the gain is that [`availability` now yields](default-order.md) to the promises, which alone clears five of the first 18 seeds.
+The last two rows together are 1.2%, with a 95% interval of 0.25% to 3.5%, which includes the first row. Part of the gain is that [`availability` now yields](default-order.md) to the promises, which alone clears five of the first 18 seeds.
 
 Three classes remain in which two executions look the same to the gateway and demand different things, or in which certainty costs every failover. Each was met once in about 2,000 seeds:
 bugs [300](bug-300-late-binding-after-restart.md), [1020](bug-1020-brief-relayed-path.md) and [1021](bug-1021-obsolete-binding-on-forbidden-path.md). So 2,000 seeds without a violation would be luck.
