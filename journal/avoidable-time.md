@@ -203,7 +203,7 @@ Copies and repair are 13% of the bytes, and 21% in the worst family. No run had 
 
 ### What stands in the way
 
-- **The first second is half of the critical time.** A site with one wired line has no copies until a fault shows, and loss needs tens of packets to show. A third of release 0.3's score is 0.57 of today's, so nearly all of the rest would have to go.
+- **The first second is half of the critical time.** A site with one wired line has no copies until a fault shows, and loss needs tens of packets to show. A third of release 0.3's score is 0.57 of the present one, so nearly all of the rest would have to go.
 - **Limits that only a relayed path meets, by a few percent.** Of 51 such flows in five runs, 31 had a single path that met the limit. For 36, none of up to four listed paths was more than 3% under it. A search asks a few relays and backs off, and its estimates are not that exact.
 - **Experiments on random loss** are 70% to 80% of the time of all flows in `light-trunk-loss` and `futile-degradation`. Only a cut tells a policer from a lossy line, and repair needs the same verdict.
 - **`bufferbloat` (bug 1040).** On ten reporting seeds its critical time is 0.42%, against 0.22% in release 0.3, and **0.19% without standbys**. A modelled transfer offers about five times a line's rate from its first packet, and fills the buffer before a step of rate control.
