@@ -141,7 +141,11 @@ func (p *Planner) drawDrift(isReviewDue bool) bool {
 func (p *Planner) findCauseToDropFirst(now mesh.Time, pair *Pair, second *PathState, isReviewDue bool) mesh.Reason {
 	first := pair.First
 	switch {
-	case !second.IsReady(now) || !second.IsPermittedBy(pair.Policy) || second.IsDrained:
+	case !second.IsPermittedBy(pair.Policy) || second.IsDrained:
+		return noCause
+	case isLastResort(now, first, second):
+		return mesh.ReasonPathFailed
+	case !second.IsReady(now):
 		return noCause
 	case isOutageLasting(now, first, second):
 		return mesh.ReasonPathFailed
@@ -171,6 +175,13 @@ func (pair *Pair) addsJitter(faster, slower *PathState) bool {
 func isOutageLasting(now mesh.Time, silent, other *PathState) bool {
 	isLasting := silent.Liveness == LivenessFailed || silent.Liveness == LivenessDown && silent.getRemainingTime(now) <= coveredOutageReserve
 	return isLasting && other.IsReady(now) && other.AnswerTime > silent.AnswerTime.Add(silent.DownTimeout)
+}
+
+// isLastResort reports whether flows must give up the failed path although the other is suspect,
+// because the failover has no time for another round trip. The other has answered during the outage, and keeps P3.
+func isLastResort(now mesh.Time, failed, other *PathState) bool {
+	return failed.HasFailed && failed.getRemainingTime(now) <= urgentDuration && other.Liveness == LivenessSuspect &&
+		now.Sub(other.LastRoundTripTime) < mesh.MaxRoundTripAge && other.AnswerTime > failed.AnswerTime.Add(failed.DownTimeout)
 }
 
 // isCovered reports whether the copies on second make it needless to leave pair.First before its outage lasts.
