@@ -40,3 +40,8 @@ Listing the worst flows of the worst runs showed that most of the remaining time
 
 A new call to a quiet peer often starts on one path, because the idle tunnels have no recent round trip, and adds the second within a second. That starts a dwell time.
 Keeping one disjoint tunnel to each peer ready would avoid it, for an estimated 35 kbit/s. It was not tried.
+
+## A suspect second path at the deadline
+
+The regression seed 243 failed over 31 ms late after an unrelated change had shifted its timing. The verdict on the first path came 2.76 s after the failure, just when the second path had missed a probe.
+The planner waited for another round trip on it, which took 273 ms. In the last 300 ms of a failover, a suspect second path now suffices if it has answered during the outage. The seed passes; the change was not measured at 3,000 gateways.
