@@ -43,9 +43,28 @@ That hub used 1.7 cores, with a backlog of up to 644 ms, against 1.9 cores and 7
 Three runs on machines with 8 cores and 32 GB gave no result: two reached their memory limit just after the first fault, and the third was stopped with them.
 On 32 cores and 64 GB, `peering-failure` at `44684a10` had no violation. It took 14 minutes and kept 15 cores busy. Its flows recovered in 0.3 to 1 s, but the slowest 1% took up to 18 s, and 2.6% of all flow time was avoidable.
 
+## The final design
+
+3,000 real processes and seed 101. A short CPU test chose the second set's 80 machines from 90, because a few slow ones had spoiled the first set's `main-job-busy`.
+
+| Machines | Scenario | Commit | Result |
+|--:|---|---|---|
+| 90 | `main-job` | `025ef7e9` | Conclusive, no violation, not valid. Medians of 125 and 364 ms, p99 344 and 2,026; 0.30% avoidable |
+| 90 | `main-job-busy` | `025ef7e9` | No violation, but not conclusive: 254,211 checks of P6 were undecided, and some machines stalled for seconds. 4.6% avoidable |
+| 80 | `main-job` | `93f540f6` | **Valid**, no violation; see [where the time goes](where-the-time-goes.md#the-final-design) |
+| 80 | `main-job-busy` | `93f540f6` | 180,212 violations of P6, 18 of `availability` and 2 of P5. Not conclusive; see [the trace](hub-threads.md#the-last-run-of-main-job-busy) |
+| 80 | `split` | `93f540f6` | No violation. Not conclusive, because two checks of P6 were undecided. A link was overloaded for 18.9 s, and for 17.9 s in the simulator |
+| 80 | `herd` | `93f540f6` | Conclusive, no violation, not valid. Recovery in 1,072 ms, p99 5,583; overload of 1.6 s |
+| 80 | `main-job`, five more times, in [three builds](late-counters.md#with-3000-real-processes) | | No violation, but none was valid or conclusive. In one, the gateways were replaced by a later build as it started |
+CFJOURNAL
+
+The last runs of `main-job` overlapped with 54 machines that simulated the published figures, which may be why they were later.
+Those simulations ran in shards with different lists of scenarios, from a build without version stamps. So the list and the commit were written into each result's header before rendering.
+
 ## What stands in the way
 
-- With 1.4 million flows a branch takes 4% of a core, so 47 of them saturate the four CPUs that they get on a machine. A conclusive `main-job-busy` needs more machines, or cheaper branches.
-- The busiest hub binds new flows late when it is short of CPU time. That has no expected failure yet.
-- Simulated at 3,000 gateways (`a7bce1ad`, seed 101), `main-job-busy` has 334,964 violations of P6, where `3bbc3e38` had none. The first are new flows to `dc-midwest` in the cold start. After the busiest trunk fails,
-  an overload lasts 1.1 s, and rate limits cause nine tenths of the avoidable time. The hub's costs were recalibrated in between, but neither finding was traced.
+- No more than 500 machines were available.
+- Shared machines are rarely on time: of the runs on this page, one was valid.
+- With 1.4 million flows a branch takes 4% to 5% of a core, so the branches saturate their machines, and the busiest hub [reports its flows late](hub-threads.md#the-last-run-of-main-job-busy).
+  The simulated `main-job-busy` had 334,964 violations of P6 at `a7bce1ad`, and [has none now](many-flows.md).
+- A real recovery takes more than 1.5 times the simulator's, because of [late counters](late-counters.md).

@@ -3,6 +3,46 @@
 The main job is to keep every flow on a working path while links and sites fail. In [its scenario](../scenarios/main-job.yaml), a region's trunk fails, a data center
 loses power and the busiest trunk fails, under one edit a second.
 
+## The final design
+
+3,000 gateways, seed 101, one run each. The simulation is `1a66f073`. The real processes are `93f540f6` on [80 machines](full-size-runs.md#the-final-design), in the first **valid** run of that size. Neither had a violation.
+
+Times are in ms from the fault or the request, for *half of the gateways / 90% / the last*. The limit is the network's, for the last one: silence shows one one-way delay after a failure, the far end needs another, and a change of site needs the 3 s of `failover_delay`.
+The split is the real gateways' time up to the 90% mark, in percent: *computing / in the kernel / on disk / waiting for a core / asleep*. The machines also lost 8% to 10% of their CPU time.
+
+| Phase | Limit | Simulated | Real processes | Split | Why the last were last |
+|---|--:|---|---|---|---|
+| **Trunk:** one flow's recovery, p50 / p99 | 45 | 53 / 195 | 102 / 381 | | Real: counters arrive every 100 ms |
+| Other flows moved | 45 | 686 / 782 / 1583 | 687 / 798 / 1695 | 1.7 / 0.7 / 2.7 / 3.2 / 92 | Nothing sets them apart |
+| Far ends followed | 114 | 718 / 835 / 1623 | 729 / 853 / 1715 | 1.8 / 0.8 / 2.7 / 3.4 / 91 | More flows |
+| **Dark data center:** critical flows moved | 3019 | 3159 / 3318 / 4529 | 3285 / 3380 / 4325 | 1.4 / 0.7 / 1.8 / 2.5 / 94 | `failover_delay`. Real: more flows |
+| **Busiest trunk:** one flow's recovery, p50 / p99 | 49 | 53 / 468 | 248 / 6875 | | Real: an overload of 1.8 s, and then rate limits, which are half of the run's avoidable time |
+| Other flows moved | 73 | 469 / 727 / 1563 | 724 / 2044 / 2621 | 1.6 / 0.7 / 1.2 / 3.4 / 93 | Simulated: in the trunk's region. Real: nothing sets them apart |
+| Far ends followed | 143 to 161 | 718 / 823 / 1577 | 731 / 859 / 2699 | 2.1 / 1.0 / 1.9 / 3.5 / 92 | More flows, in the trunk's region |
+| **Median edit** applied | 107 to 111 | 133 / 152 / 217 | 204 / 227 / 383 | 1.2 / 0.6 / 6.6 / 5.4 / 86 | Distance. Real: stolen time, and a fault in the region |
+| **One open,** p50 / p99 / max | 0 | 0 / 0.2 / 3924 | 0.6 / 11 / 3612 | | No recent packet on the path |
+
+A flow recovers when its standby delivers, so the moves that follow are not urgent. Gateways compute for under 3% of a failover, and otherwise wait for evidence or for a grant.
+
+| Simulated, seeds 101, 103 and 105 | `ea1317e`, seed 101 | Now | Target |
+|---|--:|--:|--:|
+| Both trunks: recovery p50; p99 in ms | 1,400; 2,110 | 53; 195 to 476 | 150; 600 |
+| Priorities 2 and 3, p99 | | 129 to 179 | 300 |
+| Avoidable time of all flows, % | 0.710 | 0.073 to 0.076 | 0.12 |
+| Of critical flows | 0.062 | **0.037 to 0.038** | 0.02 |
+| Overload after the busiest trunk fails, ms | 700 | 0 | 500 |
+
+The tuning seed 102 is harder: its busiest trunk has a median of **255 ms** and 0.112% is avoidable (`763c37c8`).
+
+### What stands in the way
+
+| Gap | Cause and measurement |
+|---|---|
+| The simulated median is 1.1 to 1.2 times the limit, but the busiest trunk's p99 is ten times | The flows that the first [grant](grants.md) does not admit wait for later rounds, because a hub does not know the capacity of the remaining trunks |
+| Critical flows' avoidable time | The time to notice a dead data center. [Its bound](site-change.md#the-bound) with thin flows is 0.029% |
+| The real median is 2 to 5 times the simulator's, and the p99 up to 15 times | [Counters that arrive every 100 ms](late-counters.md). The simulator reproduces it when it is given such reports. The built-in forwarder has not run at this size |
+| `main-job-busy` with real processes | [One event for each flow](hub-threads.md#the-last-run-of-main-job-busy), on one thread of the hub |
+
 ## After repair and the first window of grants
 
 3,000 gateways at `31e2c612`, one run each. The columns are those of the [next section](#after-path-groups-and-standbys). The simulation is seed 1. The real processes are seed 101, on [70 machines](full-size-runs.md)
