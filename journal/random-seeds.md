@@ -146,9 +146,9 @@ These ran on builds that changed every few minutes. Each fix has a test that fai
 | 4000368 | P5 | The network held two notices of standbys for 14 s, and the receiver had forgotten the newer ones after 10 s | Fixed: it remembers them for a dwell time |
 | 5000051 | P2, `permitted_path` | After a lost disk, the only site that answered held an obsolete binding, on a path that an edit had forbidden | Open: [bug 1021](bug-1021-obsolete-binding-on-forbidden-path.md) |
 | 3001089 | P2 | After a lost disk, a gateway adopted a group from a site that the flow had left, and crashed. The next process took that group for its own decision, so the present site could not take it over | Fixed: the stored group says that it was adopted |
-| 3001125 | `availability` | 13 s after a reboot, with both wired lines overloaded, a flow waited 3.6 s although the planner had a path for it. Only its query by tuple can have held it | Open. Why the answer was late was not traced, and a test with 65% loss on both wired lines did not reproduce it |
-| 6000011 | P6, by 28 ms | A delay of 1.8 s began just after a placement and ended 0.76 s later, and the repeated record arrived 0.24 s after that. The checker adds the round trip at the start and the end of the second, not that in between | Open, without a test. It is either that reading or the interval of the repetitions |
-| 6000102 | P4 | After a pause of 26 s, with both relays paused, the preferred tunnel into a NAT delivered nothing during the check | Open, without a test. Why no signal opened it over the other tunnel was not traced |
+| 3001125 | `availability` | 13 s after a reboot, with both wired lines overloaded, a flow waited 3.6 s although the planner had a path for it. Only its query by tuple can have held it | Open. Why the answer was late was not traced, and a test with 65% loss on both wired lines did not reproduce it. The seed passes at `f656851d`, probably through timing alone |
+| 6000011 | P6, by 28 ms | A delay of 1.8 s began just after a placement and ended 0.76 s later, and the repeated record arrived 0.24 s after that. The checker adds the round trip at the start and the end of the second, not that in between | Open as bug 1022, with this seed as its test. It is either that reading or the interval of the repetitions |
+| 6000102 | P4 | After a pause of 26 s, with both relays paused, the preferred tunnel into a NAT delivered nothing during the check | Open as bug 1023, with this seed as its test. Why no signal opened it over the other tunnel was not traced |
 
 ## The rate, and what stands in the way of none in 2,000
 
