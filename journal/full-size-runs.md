@@ -56,7 +56,7 @@ On 32 cores and 64 GB, `peering-failure` at `44684a10` had no violation. It took
 | 80 | `split` | `93f540f6` | No violation. Not conclusive, because two checks of P6 were undecided. A link was overloaded for 18.9 s, and for 17.9 s in the simulator |
 | 80 | `herd` | `93f540f6` | Conclusive, no violation, not valid. Recovery in 1,072 ms, p99 5,583; overload of 1.6 s |
 | 80 | `main-job`, five more times, in [three builds](late-counters.md#with-3000-real-processes) | | No violation, but none was valid or conclusive. In one, the gateways were replaced by a later build as it started |
-CFJOURNAL
+| 500 | `combined-faults`, with three machines cut off, four powered down (one a replica's) and three destroyed | `b0301ecb` | **Conclusive, no violation**, and all 41 acknowledged edits kept. The lab recognised the ten faults and no other. The busiest hub's backlog peaked at 66 ms, [down from 644](hub-threads.md#the-lab-took-the-hubs-cores) |
 
 The last runs of `main-job` overlapped with 54 machines that simulated the published figures, which may be why they were later.
 Those simulations ran in shards with different lists of scenarios, from a build without version stamps. So the list and the commit were written into each result's header before rendering.

@@ -32,7 +32,9 @@ A flow recovers when its standby delivers, so the moves that follow are not urge
 | Of critical flows | 0.062 | **0.037 to 0.038** | 0.02 |
 | Overload after the busiest trunk fails, ms | 700 | 0 | 500 |
 
-The tuning seed 102 is harder: its busiest trunk has a median of **255 ms** and 0.112% is avoidable (`763c37c8`).
+At `d02ba40c`, after a later fix of repair, seeds 101 and 103 have 0.074% and 0.072%, and `futile-search` costs a branch 291 kbit/s, and **823** at the 99th percentile (targets 300 and 800).
+`main-job-busy` has no violation on seeds 1, 3 and 5 of `1a66f073`: 0.090% and **0.043%** are avoidable, and the p99 of its busiest trunk is 526 to **845** ms.
+In `main-job`, the tuning seed 102 is harder: its busiest trunk has a median of **255 ms** and 0.112% is avoidable (`763c37c8`).
 
 ### What stands in the way
 
