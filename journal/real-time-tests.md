@@ -53,4 +53,10 @@ of P6 and one of P1 before build A, and none after it. A delay of 3.5 s still vi
 With 12 runs at a time on 6 cores, its test passed 45 of 48 times. Deferring a queueing path's failover to about 2.7 s gave 46, a shorter queue behind rate limits 46,
 and both 48. That proves no gain, so neither was committed. With 10 at a time on 8 cores it passed 10 of 10, and it now runs alone.
 
+## A kill before the gateway had read the host
+
+`TestForeignRuleLeaksNoHostPacketToASharedPrefix` failed once in CI, and 4 of 56 runs hung with 16 at a time on ten cores. It adds routes to a carrier's resolvers, submits an edit and kills the gateway.
+The pass for an edit does not read the host, and the pass that does can wait for up to 3 s after the previous one. So the killed gateway's guard did not know the resolvers, and dropped the queries to them, which is the safe result.
+The test now waits until the filter has them, as its sibling for the address space does. Its faults and assertions are the same, and 128 of 128 runs passed.
+
 Build A is a development build after release 0.2, whose changes the history combines in `5ccd30b`.

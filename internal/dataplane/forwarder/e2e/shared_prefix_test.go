@@ -34,6 +34,9 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 		ip route add 10.223.0.1 via 10.222.0.1 proto dhcp; ip route add fd00:223::1 via fd00:222::1`)
 	m.submitEdit(m.server, "site set site-1 prefixes=10.0.0.0/8,fd00::/16 --allow all")
 	m.waitForStatus(m.client, "version 2")
+	// The pass for an edit does not read the host, so it can precede the pass for the new routes.
+	m.waitUntilGuardHas(m.client, "10.223.0.1")
+	m.waitUntilGuardHas(m.client, "fd00:223::1")
 	_ = m.client.daemon.stopWithSignal(os.Kill)
 	// The rules must mean the same after an administrator has saved and loaded them.
 	m.client.gateway.runScript(`saved=$(nft list ruleset); printf 'flush ruleset\n%%s\n' "$saved" | nft --file -`)
